@@ -13,11 +13,11 @@ A machine has ten mounts on different nodes, so a few slow nodes set the p99 of 
 | Each mount sends trial requests to its standby | A mount makes 8 changes/s, so it would need a minute, and the trials would meet slow nodes. Not built |
 | Each node reports its own latency | Chosen. A node has hundreds of samples each second |
 
-A master reports its median round trip to the others, which needs no load. A read node reports its wait for a barrier, which includes its link, its loop and its feed.
+A master reports the usual time of its commits, or its median round trip to the others, which needs no load, if that is longer. A read node reports its wait for a barrier, which includes its link, its loop and its feed.
 That figure is the median of five one-second means, so a takeover moves nobody.
 
-A mount asks with its periodic topology request, and a read node once a second while clients wait for it. Each stops at the first node with at most 10 ms, so a healthy cluster gets one request.
-A node is demoted for 20 s only relative to another of its kind, so an overload of all moves nothing. A demotion is used, and not a new ranking, so that mounts return to their rack and the load evens out again.
+A mount asks with its periodic topology request, and a read node once a second while clients wait for it. It asks the others only if its first node has over 10 ms, so a healthy cluster gets one request.
+A node is demoted for 20 s only relative to the median of its kind, so an overload of all moves nothing. A demotion is used, and not a new ranking, so that mounts return to their rack and the load evens out again.
 
 ## Result
 
@@ -28,6 +28,13 @@ In the simulator, a node runs for 2 ms of each 27.
 | One of six read nodes | 11% of the queries | Under 2%, and back within 25 s of its recovery |
 | One of five masters | 21% of the changes | Under 2% |
 | One of two slaves | Keeps its caches | Has none after 8 s |
+
+## What failed
+
+The first version compared each node with the fastest, and never ended a demotion early. At full size, under an overload, the 36 caches then gathered on two slaves and on one, which sent 166 MB/s.
+Once that one was demoted too, they followed the masters. Now half of the nodes always keep their callers, and a slow slave precedes every master.
+
+That version also judged a master by its round trip alone. One whose commits took 0.5 to 2 s, while those of the others took under 0.3 s, kept its clients.
 
 ## The feed
 

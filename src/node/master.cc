@@ -195,7 +195,7 @@ Task<Status> Master::open_and_serve() {
   server_.add_request_handler<GetNodeLatencyRequest>(
       kAllRoles, [this](const PeerIdentity&, GetNodeLatencyRequest) -> Task<Result<Duration>> {
         if (!is_live()) co_return make_error(ErrorCode::unavailable, "the master does not serve");
-        co_return log_->get_status().peer_round_trip;
+        co_return std::max(mutations_->get_commit_latency(), log_->get_status().peer_round_trip);
       });
   tasks_.spawn(checkpoint_when_log_fills());
   co_return server_.listen(options_.listen_address);

@@ -311,6 +311,7 @@ Task<Result<MutationResult>> MutationService::propose_command(Submission& submis
   const absl::Cleanup erase_command = [&] { commands_by_tag_.erase(command.tag); };
 
   const Buffer encoded = encode_to_buffer(command);
+  const MonotonicTime start_time = runtime_.get_time();
   int proposal_count = 0;
   Status status;
   for (bool is_in_time = true; is_in_time && !pending.result;) {
@@ -323,6 +324,8 @@ Task<Result<MutationResult>> MutationService::propose_command(Submission& submis
     }
   }
 
+  if (pending.result)
+    commit_latency_.record_latency(runtime_.get_time(), runtime_.get_time() - start_time);
   if (pending.result && (proposal_count == 1 || !denies_effect(*pending.result))) {
     prepare_reply(pending, *pending.result);
     claim_txid = pending.claim_txid;

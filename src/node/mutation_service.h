@@ -7,6 +7,7 @@
 #include "node/admission_queue.h"
 #include "node/claim_waiter.h"
 #include "node/direct_path_budget.h"
+#include "node/latency_meter.h"
 #include "node/load_sampler.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
@@ -36,6 +37,9 @@ class MutationService {
   // Completes the requests that this master took. Moves their results out of `effects`, which are
   // those of a committed entry.
   void deliver_results(fs::AppliedEntry& effects);
+
+  // Returns the usual time from a proposal to its result, or zero if there were too few.
+  Duration get_commit_latency() const { return commit_latency_.get_latency(runtime_.get_time()); }
 
   void append_metrics(std::vector<Metric>& metrics) const;
 
@@ -93,6 +97,7 @@ class MutationService {
   AdmissionQueue admission_{runtime_};
   StagedChunks staged_chunks_{runtime_, next_tag_ / 2};
   DirectPathBudget direct_path_budget_;
+  LatencyMeter commit_latency_;
   RequestMetrics metrics_{runtime_, "mutation", "mutations"};
   uint64_t written_bytes_ = 0;
   uint64_t matched_bytes_ = 0;

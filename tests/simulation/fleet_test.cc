@@ -146,6 +146,38 @@ TEST_F(FleetTest, CachesLeaveASlowSlaveForAnotherSlave) {
   }
 }
 
+TEST_F(FleetTest, SlavesThatAreSlowInTurnPassNoCacheToAMaster) {
+  start_load(tasks, 1s);
+  for (const char* name : {"slave-1", "slave-2"}) {
+    TaskScope fault;
+    fault.spawn(slow_down_node(get_node(name)));
+    simulation.run_for(8s);
+    get_node(name).get_machine().set_paused(false);
+  }
+  for (const char* name : {"cache-1", "cache-2", "cache-3", "cache-4"}) {
+    EXPECT_EQ(get_metric(get_node(name), "upstream_node_id"),
+              to_underlying(get_node("slave-1").get_descriptor().id));
+  }
+}
+
+TEST_F(FleetTest, ClientsLeaveAMasterThatGetsItsEntriesLate) {
+  SimulatedNode& master = *cluster.get_masters().back();
+  ASSERT_NE(&master, cluster.find_sequencer());
+  const auto delay_entries = [&]() -> Task<> {
+    while (true) {
+      simulation.block_link(cluster.find_sequencer()->get_machine(), master.get_machine());
+      co_await writer_machine.sleep_for(28ms);
+      simulation.unblock_all_links();
+      co_await writer_machine.sleep_for(1ms);
+    }
+  };
+  start_load(tasks, 1s);
+  TaskScope fault;
+  fault.spawn(delay_entries());
+  simulation.run_for(15s);
+  EXPECT_LT(measure_share(master, "messages_mutate_total"), 0.02);
+}
+
 TEST_F(FleetTest, ClientsLeaveASlowMaster) {
   SimulatedNode& master = *cluster.get_masters().back();
   ASSERT_NE(&master, cluster.find_sequencer());

@@ -178,9 +178,17 @@ void Router::refresh_links(Destination destination, MonotonicTime now) {
   refresh_time = now + runtime_.get_random().draw_duration(kRefreshInterval / 2, kRefreshInterval);
   probe_best_links(destination, kConnectedLinkCount, now, ProbeKind::topology);
   if (has_preferred_node_ || is_offline_ || destination == Destination::chunk_holder) return;
+  if (now >= next_comparison_times_[to_underlying(destination)]) {
+    selection_.spawn(compare_latencies(destination));
+  }
+}
+
+Task<> Router::compare_latencies(Destination destination) {
   std::span<NodeLink* const> links = get_links(Destination::master);
   if (destination == Destination::reader) links = get_preferred_read_nodes();
-  selection_.spawn(demote_slow_nodes(runtime_, {links.begin(), links.end()}));
+  Task<bool> comparison = mark_slow_nodes(runtime_, {links.begin(), links.end()});
+  if (co_await comparison) co_return;
+  next_comparison_times_[to_underlying(destination)] = runtime_.get_time() + kRefreshInterval;
 }
 
 void Router::observe_membership_epoch(uint64_t epoch) {

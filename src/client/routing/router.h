@@ -96,6 +96,7 @@ class Router : public HealthMonitor {
   Task<> select_read_nodes();
   void merge_topology(const std::vector<NodeDescriptor>& nodes);
   void probe_best_links(Destination destination, size_t count, MonotonicTime now, ProbeKind kind);
+  Task<> compare_latencies(Destination destination);
   Task<Status> fetch_topology(NodeLink& link);
   void handle_silence(const NodeLink& link, MonotonicTime now) override;
 
@@ -120,6 +121,7 @@ class Router : public HealthMonitor {
   MonotonicTime fallback_end_time_;
   std::array<MonotonicTime, 3> next_refresh_times_;  // By Destination.
   MonotonicTime next_bulk_check_time_;
+  std::array<MonotonicTime, 3> next_comparison_times_;  // An overload makes comparisons rarer.
   uint64_t observed_membership_epoch_ = 0;
   uint64_t fetched_membership_epoch_ = 0;
   StrictReadPolicy strict_policy_{*this};

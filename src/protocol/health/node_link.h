@@ -71,12 +71,12 @@ class NodeLink {
 
   // For a while, a demoted node gets only the requests that no other node can take.
   void demote(MonotonicTime now);
-  // Unlike demote, it does not move the calls in progress.
-  void extend_demotion(MonotonicTime end_time) {
-    demotion_end_time_ = std::max(demotion_end_time_, end_time);
-  }
-  bool is_demoted(MonotonicTime now) const { return now < demotion_end_time_; }
+  bool is_demoted(MonotonicTime now) const { return now < demotion_end_time_ || is_slow(now); }
   uint64_t get_demotion_count() const { return demotion_count_; }
+
+  // A slow node is demoted, but keeps the calls in progress. See mark_slow_nodes.
+  void set_slow_until(MonotonicTime end_time) { slow_end_time_ = end_time; }
+  bool is_slow(MonotonicTime now) const { return now < slow_end_time_; }
 
   // A silent node gets only probes, until it responds.
   void mark_silent(MonotonicTime now, Error reason);
@@ -124,6 +124,9 @@ class NodeLink {
   void end_monitoring() { is_monitored_ = false; }
 
  private:
+  void extend_demotion(MonotonicTime end_time) {
+    demotion_end_time_ = std::max(demotion_end_time_, end_time);
+  }
   Duration get_allowance_step() const;
   bool is_down(MonotonicTime now, Duration minimum_silence) const;
 
@@ -144,6 +147,7 @@ class NodeLink {
   MonotonicTime query_outage_time_ = MonotonicTime::max();
   uint64_t demotion_count_ = 0;
   MonotonicTime demotion_end_time_;
+  MonotonicTime slow_end_time_;
   uint64_t response_count_ = 0;
   Duration min_latency_ = Duration::max();  // Corrects a handshake that crossed a full queue.
   MonotonicTime next_probe_time_;

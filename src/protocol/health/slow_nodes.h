@@ -7,21 +7,23 @@
 
 namespace quorumfs {
 
-// Any node answers at once. A master returns its median round trip to the other masters, and a
-// read node the usual wait for a barrier. Both come from far more samples than one caller has.
+// Any node answers at once. A master returns the usual time of a commit or its median round trip to
+// the other masters, and a read node the usual wait for a barrier. These come from far more samples
+// than one caller has.
 struct GetNodeLatencyRequest {
   static constexpr MessageType kType{110};
   using Response = Duration;
 };
 
-// A node with at most this latency is never demoted.
+// A node with at most this latency is never slow.
 constexpr Duration kMaxNormalLatency = 10ms;
 
 // True if `latency` exceeds `other` by more than the load of a LAN explains.
 bool is_much_longer(Duration latency, Duration other);
 
-// Asks the connected `links` in order, up to the first with a normal latency. Demotes those whose
-// latency is much longer than another's. So if all are slow, as in an overload, nothing moves.
-Task<> demote_slow_nodes(Runtime& runtime, std::vector<NodeLink*> links);
+// Asks the first connected one of `links`, and the others unless its latency is normal. Marks those
+// as slow whose latency is much longer than the median, and clears the others. So at least half of
+// the nodes keep their callers. Returns false if all have a high latency alike, as in an overload.
+Task<bool> mark_slow_nodes(Runtime& runtime, std::vector<NodeLink*> links);
 
 }  // namespace quorumfs

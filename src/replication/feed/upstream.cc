@@ -161,7 +161,8 @@ bool Upstream::is_demoted(const Candidate& candidate) const {
   const MonotonicTime now = runtime_.get_time();
   if (now < candidate.demotion_end_time) return true;
   const Duration max_allowance = get_latency_allowance() + kNodePeerPolicy.read_node_allowance_step;
-  return candidate.link.is_demoted(now) || candidate.link.get_probe_allowance(now) > max_allowance;
+  return (candidate.link.is_demoted(now) && !candidate.link.is_slow(now)) ||
+         candidate.link.get_probe_allowance(now) > max_allowance;
 }
 
 Task<> Upstream::run_selection() {
@@ -185,7 +186,7 @@ Task<> Upstream::run_selection() {
   }
 }
 
-// Only nodes of one role are compared, so slow slaves pass no load to the masters.
+// The latencies of different roles are not comparable.
 Task<> Upstream::compare_latencies() {
   std::vector<NodeLink*> links;
   for (const auto& candidate : candidates_) {
@@ -193,7 +194,7 @@ Task<> Upstream::compare_latencies() {
       links.push_back(&candidate->link);
     }
   }
-  return demote_slow_nodes(runtime_, std::move(links));
+  co_await mark_slow_nodes(runtime_, std::move(links));
 }
 
 // Returns when each candidate has answered or is silent.
@@ -242,15 +243,26 @@ Task<> Upstream::probe_candidate(std::shared_ptr<Candidate> candidate) {
 std::shared_ptr<Upstream::Candidate> Upstream::find_best_candidate() const {
   // Without a healthy candidate, the most advanced one can still fill misses.
   std::shared_ptr<Candidate> best;
+  std::shared_ptr<Candidate> first_slow;
   std::shared_ptr<Candidate> first_demoted;
   for (const auto& candidate : candidates_) {
     if (!candidate->position || !is_acyclic(*candidate->position)) continue;
+    // Slow slaves pass no load to the masters.
+    if (first_slow != nullptr &&
+        candidate->link.get_node().role != first_slow->link.get_node().role)
+      break;
     if (is_healthy(*candidate->position)) {
-      if (!is_demoted(*candidate)) return candidate;
-      if (first_demoted == nullptr) first_demoted = candidate;
+      if (is_demoted(*candidate)) {
+        if (first_demoted == nullptr) first_demoted = candidate;
+      } else if (!candidate->link.is_slow(runtime_.get_time())) {
+        return candidate;
+      } else if (first_slow == nullptr) {
+        first_slow = candidate;
+      }
     }
     if (best == nullptr || candidate->position->txid > best->position->txid) best = candidate;
   }
+  if (first_slow != nullptr) return first_slow;
   return first_demoted != nullptr ? first_demoted : best;
 }
 
