@@ -12,6 +12,10 @@ namespace {
 // Small enough to stay in the L2 cache between the cipher and the system call.
 constexpr size_t kBatchSize = 256 * kKiB;
 
+// The first matches the strength of the certificates and the cipher. With P-384, which a system's
+// configuration may prefer, a handshake takes six times as long. The others serve older peers.
+constexpr const char* kKeyExchangeGroups = "P-256:X25519:P-384:P-521";
+
 // A server sends it in place of the traffic class.
 constexpr uint8_t kConnectionLimitReply = 0xff;
 
@@ -59,6 +63,7 @@ Result<OpenSslPointer<SSL_CTX>> create_tls_context(const Credential& credential)
   SSL_CTX* context = owner.get();
   const bool is_configured = owner && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
                              SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
+                             SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) &&
                              SSL_CTX_set_num_tickets(context, 0) &&
                              add_authorities(*SSL_CTX_get_cert_store(context), authorities) &&
                              SSL_CTX_use_certificate(context, certificate.get()) &&

@@ -15,7 +15,6 @@ import signal
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.cluster import wait_until
 from regressions.support.operated_cluster import OperatedCluster
 from regressions.support.runner import Case, Context, check_behavior, run_case, send_signal
@@ -50,17 +49,13 @@ def kill_masters_under_load(restarts_all: bool, max_latency: float, context: Con
     )
 
 
-CASES = {
-    "K30": Case("site_loss", functools.partial(kill_masters_under_load, False, 1), 180),
-    "K31": Case("restart_of_all", functools.partial(kill_masters_under_load, True, 10), 180),
-}
+CASES = [
+    Case("site_loss", functools.partial(kill_masters_under_load, False, 1), 180),
+    Case("restart_of_all", functools.partial(kill_masters_under_load, True, 10), 180),
+]
 
 
-@pytest.mark.parametrize(
-    "case",
-    [pytest.param(case, marks=mark_known_bug(bug_id)) for bug_id, case in CASES.items()],
-    ids=str,
-)
+@pytest.mark.parametrize("case", CASES, ids=str)
 def test_many_sessions_delay_failover(case: Case, is_control: bool, is_full_size: bool) -> None:
     if not is_full_size:
         pytest.skip("needs --full-size")
