@@ -188,7 +188,6 @@ replication::ChunkEnvironment ReadNode::get_chunk_environment() {
 replication::ChunkOptions ReadNode::get_chunk_options() {
   return {.self = options_.self.id,
           .get_sources = [this] { return upstream_.list_nodes(); },
-          .relay = replication::find_chunk_relay(options_.self, options_.nodes),
           .is_live = [this] { return upstream_.get_route().is_live && is_readable(); }};
 }
 

@@ -17,10 +17,6 @@ constexpr Duration kTransientErrorDuration = 10s;
 // A timeout discards the response and can reset the connection, so it comes long after the hedge.
 constexpr int kTimeoutFactor = 4;
 
-// A relay that lacks a chunk for longer is too slow or far behind, and is left out for a while.
-constexpr Duration kMaxRelayWait = 3s;
-constexpr Duration kRelaySuspension = 10s;
-
 bool is_master(const NodeDescriptor& node) { return node.role == NodeRole::master; }
 
 // With equal shares, the slowest link would set the rate of all. Only a source of the same role
@@ -87,7 +83,6 @@ ChunkFetcher::ChunkFetcher(ChunkEnvironment environment, ChunkTableReader& table
 
 Task<Result<std::vector<Buffer>>> ChunkFetcher::fetch_chunks(
     std::span<const fs::ChunkRecord> records) {
-  const std::shared_ptr<ChunkPeer> relay = co_await wait_for_relay(records);
   const std::vector<NodeDescriptor> sources = co_await wait_for_sources();
   const auto fetch = std::make_shared<Fetch>();
   fetch->request = {list_references(records),
@@ -100,7 +95,6 @@ Task<Result<std::vector<Buffer>>> ChunkFetcher::fetch_chunks(
   HedgedRead<std::vector<Buffer>> read(runtime_, tasks_);
   auto peers = peers_.rank_peers(sources, FetchWindow::kMinHedgeDelay);
   prefer_least_busy_peer(peers);
-  if (relay != nullptr && std::ranges::count(peers, relay) == 0) peers.insert(peers.begin(), relay);
   for (const auto& peer : peers) {
     const size_t failure_count = fetch->failure_count;
     co_await read.try_source(ask_source(peer, fetch), window_.get_hedge_delay(pending_size_), peer);
@@ -113,26 +107,6 @@ Task<Result<std::vector<Buffer>>> ChunkFetcher::fetch_chunks(
   const bool is_denied_by_all =
       std::cmp_equal(fetch->denying_master_count, std::ranges::count_if(sources, is_master));
   co_return is_denied_by_all || is_obsolete() ? ErrorCode::not_found : ErrorCode::unavailable;
-}
-
-// Returns null unless the relay has the last of `records`. It fetches in the same order.
-Task<std::shared_ptr<ChunkPeer>> ChunkFetcher::wait_for_relay(
-    std::span<const fs::ChunkRecord> records) {
-  const std::optional<NodeDescriptor> node = callbacks_.find_relay();
-  if (!node) co_return nullptr;
-  const std::shared_ptr<ChunkPeer> relay = peers_.get_peer(*node);
-  const ProbeChunksRequest request{{records.back()}};
-  const MonotonicTime deadline = runtime_.get_time() + kMaxRelayWait;
-  while (runtime_.get_time() >= relay_resume_time_) {
-    const auto presence = co_await relay->send_request(request, /*size=*/0, kMaxRelayWait);
-    if (presence && std::ranges::count(*presence, 1) > 0) co_return relay;
-    if (!presence || runtime_.get_time() >= deadline) {
-      relay_resume_time_ = runtime_.get_time() + kRelaySuspension;
-    } else {
-      co_await runtime_.sleep_for(kSourcePollInterval);
-    }
-  }
-  co_return nullptr;
 }
 
 Task<std::vector<NodeDescriptor>> ChunkFetcher::wait_for_sources() {

@@ -23,8 +23,6 @@ class ChunkFetcher {
     // are unknown.
     std::function<std::optional<std::vector<NodeDescriptor>>()> list_sources;
     std::function<void(ChunkId)> on_local_failure;  // While serving.
-    // Returns a node that is fetching the same chunks, and may pass them on. See ChunkOptions.
-    std::function<std::optional<NodeDescriptor>()> find_relay;
   };
 
   ChunkFetcher(ChunkEnvironment environment, ChunkTableReader& table, chunk::ChunkStore& store,
@@ -52,7 +50,6 @@ class ChunkFetcher {
     size_t failure_count = 0;
   };
 
-  Task<std::shared_ptr<ChunkPeer>> wait_for_relay(std::span<const fs::ChunkRecord> records);
   Task<Result<std::vector<Buffer>>> ask_source(std::shared_ptr<ChunkPeer> peer,
                                                std::shared_ptr<Fetch> fetch);
   Task<Result<std::vector<Buffer>>> inspect_source(ChunkPeer& peer, Fetch& fetch);
@@ -71,7 +68,6 @@ class ChunkFetcher {
   FetchWindow window_;
   uint64_t pending_size_ = 0;
   uint64_t fetched_bytes_ = 0;
-  MonotonicTime relay_resume_time_;
   TaskScope tasks_;
 };
 

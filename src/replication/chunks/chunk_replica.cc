@@ -21,8 +21,6 @@ static_assert(!fs::is_embedded_segment(SegmentId{chunk::kAlignedSegmentBit}) &&
 static_assert(fs::kEmbeddedSegmentSize == chunk::kPackedSegmentSize);
 
 constexpr Duration kMinHedgeDelay = 10ms;
-// A relay adds delay, which only a high rate repays.
-constexpr uint64_t kMinRelayedBacklog = 8 * kMiB;
 
 Task<> notify_after(Task<> task, Notifier& finished) {
   co_await task;
@@ -53,8 +51,7 @@ class FullChunkReplica final : public MasterChunkReplica {
         inventory_(environment, table_, store_),
         fetcher_(environment, table_, store_, inventory_, reader_.get_memory_cache(),
                  {.list_sources = [this] { return list_backfill_sources(); },
-                  .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); },
-                  .find_relay = [this] { return find_relay(); }}),
+                  .on_local_failure = [this](ChunkId id) { repairer_.request_repair(id); }}),
         copy_counter_(environment, store_, inventory_, fetcher_),
         pacer_(environment, [this] { return list_sources(); }),
         restorer_(environment.runtime, store_, inventory_, fetcher_, pacer_,
@@ -229,11 +226,6 @@ class FullChunkReplica final : public MasterChunkReplica {
     std::vector<NodeDescriptor> sources = list_sources();
     std::ranges::copy(options_.fallback_sources, std::back_inserter(sources));
     return sources;
-  }
-
-  std::optional<NodeDescriptor> find_relay() const {
-    if (!options_.relay || backfiller_.get_backlog().size < kMinRelayedBacklog) return std::nullopt;
-    return options_.relay;
   }
 
   std::vector<NodeDescriptor> list_sources() {

@@ -44,8 +44,6 @@ struct ChunkOptions {
 
   // The rest is for replicas.
   std::vector<NodeDescriptor> fallback_sources;  // Asked for the chunks that no source has.
-  // A slave with a backlog fetches from this other slave, so that the masters send one copy in all.
-  std::optional<NodeDescriptor> relay;
   // Returns whether the node follows the cluster's transactions as they commit.
   std::function<bool()> is_live = [] { return true; };
 };

@@ -67,12 +67,4 @@ std::vector<NodeDescriptor> rank_upstreams(const NodeDescriptor& self,
   return ranking;
 }
 
-std::optional<NodeDescriptor> find_chunk_relay(const NodeDescriptor& self,
-                                               std::span<const NodeDescriptor> nodes) {
-  const std::vector<NodeDescriptor> slaves = select_role(nodes, NodeRole::slave);
-  const size_t index = count_predecessors(slaves, self);
-  if (self.role != NodeRole::slave || index == 0) return std::nullopt;
-  return slaves[index - 1];
-}
-
 }  // namespace quorumfs::replication

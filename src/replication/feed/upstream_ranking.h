@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,9 +14,5 @@ namespace quorumfs::replication {
 std::vector<NodeDescriptor> rank_upstreams(const NodeDescriptor& self,
                                            std::span<const NodeDescriptor> nodes,
                                            std::span<const std::string> preferred_names);
-
-// Returns the slave that precedes the slave `self`, if there is one. The slaves so form a chain.
-std::optional<NodeDescriptor> find_chunk_relay(const NodeDescriptor& self,
-                                               std::span<const NodeDescriptor> nodes);
 
 }  // namespace quorumfs::replication
