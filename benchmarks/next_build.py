@@ -3,7 +3,8 @@
 Run it as root with `scripts/benchmark next_build`, after `apt-get install supertuxkart-data`. Each
 generation replaces some members and inserts as many, and the one before the previous is deleted.
 It prints one JSON line for each generation, and a summary. The sizes are in percent of the archive.
-`allowed` is twice the new bytes plus 2%. Only `volume`, with two generations, is after compression.
+`allowed` is twice the new bytes plus 2%. `volume` holds two generations. It, `sent` and `stored`
+are after compression.
 """
 
 import argparse
@@ -131,9 +132,8 @@ def publish_archive(
     source = cluster.directory / "source"
     source.mkdir(exist_ok=True)
     (source / "archive").write_bytes(contents)
-    command = ["cp", "--recursive"] if arguments.tool == "cp" else ["sync"]
     start_time = time.monotonic()
-    cluster.run_client_command(*command, source, f"quorumfs:/{directory.name}")
+    cluster.run_client_command(arguments.tool, source, f"quorumfs:/{directory.name}")
     return time.monotonic() - start_time
 
 
@@ -161,10 +161,14 @@ def measure_generations(cluster: Cluster, arguments: argparse.Namespace) -> None
         if generation >= 2:
             cluster.run_client_command("rm", "--recursive", f"/{generation - 2}")
         wait_for_constant_usage(cluster)
-        initial_matched_size = sum_metrics(cluster, "matched_bytes_total")
+        initial_sent_size = sum_metrics(cluster, "written_bytes_total")
         seconds = publish_archive(cluster, arguments, contents, root / str(generation))
-        matched_size = sum_metrics(cluster, "matched_bytes_total") - initial_matched_size
-        sizes = {"new": new_size or len(contents), "stored": len(contents) - matched_size}
+        usage = cluster.run_client_command("du", "--unique", "--json", f"/{generation}").stdout
+        sizes = {
+            "new": new_size or len(contents),
+            "stored": json.loads(usage)["directories"][0]["unique_bytes"],
+        }
+        sizes["sent"] = sum_metrics(cluster, "written_bytes_total") - initial_sent_size
         sizes["allowed"] = 2 * sizes["new"] + len(contents) // 50
         sizes["volume"] = get_used_size(cluster)
         if not arguments.no_reads:

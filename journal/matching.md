@@ -42,6 +42,17 @@ A match shows in the time of a write and in its extents, to the byte. So the sou
 
 A reader fetches whole blocks of 64 KiB. Each write therefore gives up the matches in its least used blocks, until at most a fifth of what a reader fetches for it is waste.
 
+## The tails of unaligned writes
+
+The first run of 40 generations in writes of 1 MiB missed its target: with 0.13% new, generation 37 stored 3.05%, and the excess grew with each generation. The limit on waste was
+the suspect, but a model of it alone added 0.15% after 60 generations. The cause was the benchmark's buffer, which like any from `malloc` was not aligned to a page. The kernel sends
+such a write as two, and the second, of a few bytes, was never matched. Each generation thus cut every MiB again, until the limit rewrote the pieces.
+
+| Option | Verdict |
+| --- | --- |
+| Join two matches across the hole, if the chunk has the same bytes there | It would confirm guesses about bytes that no readable file has |
+| **Match a small write that continues a match** | Apply then joins the extents. The client sends it to the master of the large write instead of the sequencer, which costs one hop |
+
 ## What the simulator showed
 
 - A reference to a freed chunk lost no data at first, even with the check removed: nodes keep freed bytes for longer than a ticket lasts. The run now checks the reference itself.

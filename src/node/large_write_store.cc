@@ -48,11 +48,25 @@ Task<Result<StoredWrite>> LargeWriteStore::store_write(const PeerIdentity& peer,
   co_return co_await store_whole_chunk(std::move(data), std::move(origin));
 }
 
+bool LargeWriteStore::is_tail(const fs::ClientMutation& mutation) const {
+  const auto* write = std::get_if<operation::Write>(&mutation.operation);
+  return write != nullptr && is_matching() && matcher_->continues_match(mutation.owner, *write);
+}
+
+Task<std::optional<fs::MatchedData>> LargeWriteStore::match_tail(const fs::ClientMutation& mutation,
+                                                                 Buffer encoded) {
+  const WriteOrigin origin{fs::get_data_destination(mutation), mutation.owner};
+  co_return co_await matcher_->match_tail(origin, chunk::decode_chunk(encoded).value());
+}
+
 // New data is forwarded while it arrives, so the first part has to decide.
 Task<bool> LargeWriteStore::should_wait_for_parts(const WriteOrigin& origin, Buffer prefix) {
   if (matcher_->has_recent_match(origin)) co_return true;
-  const Result<ScannedData> scanned = co_await chunk::process_bytes(
-      runtime_, kPrefixSize, [=] { return scan_prefix(prefix, origin); });
+  const Result<ChunkReference> chunk = chunk::describe_prefix(prefix.view());
+  // Without decompression, the scan takes less time than a hand-off to another thread.
+  const size_t size = chunk && chunk->stored_size < chunk->logical_size ? kPrefixSize : 0;
+  const Result<ScannedData> scanned =
+      co_await chunk::process_bytes(runtime_, size, [=] { return scan_prefix(prefix, origin); });
   co_return scanned.has_value() && co_await matcher_->has_source(origin, *scanned);
 }
 

@@ -34,6 +34,12 @@ class LargeWriteStore {
   Task<Result<StoredWrite>> store_write(const PeerIdentity& peer, LargeChunk data,
                                         replication::WriteOrigin origin, bool may_match);
 
+  // True if the small write `mutation` may be the rest of a large one that has matched.
+  bool is_tail(const fs::ClientMutation& mutation) const;
+  // `encoded` is its valid data. Returns nothing unless all of it matches.
+  Task<std::optional<fs::MatchedData>> match_tail(const fs::ClientMutation& mutation,
+                                                  Buffer encoded);
+
  private:
   Task<bool> should_wait_for_parts(const replication::WriteOrigin& origin, Buffer prefix);
   Task<Result<StoredWrite>> store_whole_chunk(LargeChunk data, replication::WriteOrigin origin);

@@ -192,8 +192,8 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
       .responder = responder,
       .reports_owned_changes = peer.wire_version >= kWindowWireVersion};
   if (large_chunk) co_return co_await commit_with_stored_chunk(peer, submission, large_chunk);
+  auto& mutation = std::get<fs::ClientMutation>(submission.command.body);
   if (request.ticket) {
-    auto& mutation = std::get<fs::ClientMutation>(submission.command.body);
     auto write = staged_chunks_.take_chunk(mutation.owner, request.ticket->id);
     if (!write)
       co_return make_error(ErrorCode::retry, "unknown or expired ticket: id={}",
@@ -203,7 +203,13 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
   if (!request.encoded_chunk.empty()) {
     QFS_CO_TRY(chunk::validate_chunk(request.encoded_chunk.view()));
   }
-  std::get<fs::ClientMutation>(submission.command.body).data = std::move(request.encoded_chunk);
+  if (!request.encoded_chunk.empty() && large_writes_.is_tail(mutation)) {
+    if (auto matched = co_await large_writes_.match_tail(mutation, request.encoded_chunk)) {
+      auto result = co_await commit_stored_write(submission, {std::move(*matched)});
+      if (!result.has_error(ErrorCode::retry)) co_return result;
+    }
+  }
+  mutation.data = std::move(request.encoded_chunk);
   co_return co_await commit_command(submission);
 }
 

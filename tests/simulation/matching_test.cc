@@ -78,6 +78,32 @@ TEST_P(MatchingSizesTest, GenerationsCostTheirNewBytesAndStayCheapToRead) {
 
 INSTANTIATE_TEST_SUITE_P(WriteSizes, MatchingSizesTest, testing::Values(128 * kKiB, kMiB));
 
+// As the kernel splits them if their buffer is not aligned.
+TEST_F(MatchingTest, TailsOfLargeWritesAddNoExtents) {
+  constexpr size_t kTailSize = 48;
+  simulation.set_network_latency({1ms, 1100us});
+  std::string contents = make_bytes(4 * kMiB);
+  write_file("0", contents);
+  // At least two of the masters are not the sequencer, which takes a client's small writes.
+  for (int generation = 1; generation <= 6; ++generation) {
+    start_reader({.preferred_node = fmt::format("master-{}", generation % 3 + 1)});
+    contents = contents.substr(1000);
+    const InodeId file = create_file({.path = std::to_string(generation)});
+    for (int count = 0; count < 200; ++count) {  // The client finds the direct path faster.
+      ASSERT_TRUE(run_task(reader->mutate({}, operation::SetAttributes{{file}, 0644})));
+    }
+    for (size_t offset = 0, size = 0; offset < contents.size(); offset += size) {
+      size = offset % kMiB == 0 ? kMiB - kTailSize : kTailSize;
+      const Buffer piece = Buffer::copy_from(contents.substr(offset, size));
+      ASSERT_TRUE(run_task(reader->mutate({}, operation::Write{{file}, offset}, piece)));
+    }
+    const FileContents map = run_task(writer->query({}, query::ReadFile{{file}, 0, kGiB})).value();
+    EXPECT_EQ(map.extents.size(), 4);
+    const auto bytes = run_task(writer->read_file({}, {file}, 0, 4 * kMiB)).value();
+    EXPECT_TRUE(flatten_chain(bytes).view() == contents);
+  }
+}
+
 TEST_F(MatchingTest, NewDataIsComparedWithNothing) {
   write_file("old", original);
   const double read_count = sum_metric("chunk_reads_total");

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from copy_support import MIB, run_sync
-from harness import Cluster, ClusterFactory
+from harness import Cluster, ClusterFactory, wait_until
+from mount_support import sum_metrics
 
 pytestmark = pytest.mark.needs_root
 
@@ -46,6 +47,42 @@ def test_each_tool_stores_only_the_new_bytes_also_after_a_restart(
     assert get_live_bytes(cluster) < 1.75 * SIZE
     for name, contents in zip(["0", "1", "2", "3", "build/4"], archives, strict=True):
         assert (root / name).read_bytes() == contents
+
+
+def test_read_nodes_backups_and_du_keep_the_sharing(start_cluster: ClusterFactory) -> None:
+    def count_transferred_bytes() -> float:
+        cluster.wait_for_equal_digests()
+        wait_until(lambda: sum_metrics(cluster, "missing_chunks") == 0, "backfill has ended")
+        nodes = cluster.get_statuses()
+        return (
+            nodes["slave-1"].metrics["chunk_backfilled_bytes_total"]
+            + nodes["cache-1"].metrics["chunk_fetched_bytes_total"]
+        )
+
+    def publish_build(name: str, contents: bytes) -> None:
+        (root / name).mkdir()
+        (root / name / "archive").write_bytes(contents)
+        cluster.run_client_command("snapshot", "create", name)
+        cluster.wait_for_equal_digests()
+        mount = cluster.mount_node("cache-1")
+        assert (mount.path / name / "archive").read_bytes() == contents
+
+    def measure_stream(*options: str) -> int:
+        path = cluster.directory / f"{len(options)}.backup"
+        cluster.run_client_command("backup", "send", "new", *options, "--file", path)
+        return path.stat().st_size
+
+    cluster = start_cluster(masters=3, slaves=1, caches=1)
+    root, contents = cluster.mount_node().path, os.urandom(SIZE)
+    publish_build("old", contents)
+    initial_size = count_transferred_bytes()
+    publish_build("new", contents[:MIB] + os.urandom(100_000) + contents[MIB:])
+    assert count_transferred_bytes() - initial_size < SIZE / 2
+    assert measure_stream() < 1.25 * SIZE
+    assert measure_stream("--base", "old") < SIZE / 4
+    cluster.run_client_command("snapshot", "delete", "new")
+    output = cluster.run_client_command("du", "--unique", "--json", "/new").stdout
+    assert 100_000 <= json.loads(output)["directories"][0]["unique_bytes"] < SIZE / 4
 
 
 def test_index_size_of_zero_disables_matching(start_cluster: ClusterFactory) -> None:

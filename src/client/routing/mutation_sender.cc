@@ -16,6 +16,7 @@ constexpr Duration kMaxReplyAge = 250ms;
 constexpr size_t kMaxDirectCallCount = 32;
 // More large writes than this keep the links and disks busy without a pipeline.
 constexpr size_t kMaxSplitCallCount = 2;
+constexpr size_t kMaxBulkFileCount = 256;
 constexpr Duration kSubscriptionTimeout = SubscribeAcknowledgementsRequest::kLifetime + 2s;
 constexpr Duration kSubscriptionRetryDelay = 500ms;
 
@@ -54,7 +55,10 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
     }
   }
   NodeLink* sequencer = find_sequencer(start_time);
-  bool is_measured = sequencer != nullptr && !is_bulk;
+  // Bulk data must not pass through the sequencer, so the usual master sends its result. Only that
+  // master can match the tail of such a write.
+  const bool uses_usual_master = is_tail_write(request, is_bulk) || is_bulk;
+  bool is_measured = sequencer != nullptr && !uses_usual_master;
   CommitPath path = is_measured ? policy_.select_path() : policy_.get_preferred_path();
   if (path == CommitPath::direct && sequencer != nullptr) subscribe_to_masters(start_time);
   if (path == CommitPath::direct && (sequencer == nullptr || !sequencer->is_connected())) {
@@ -65,8 +69,7 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
   Result<MutationResult> result;
   if (path == CommitPath::direct) {
     request.subscriber = subscriber_;
-    // Bulk data must not pass through the sequencer, so the usual master sends its result.
-    if (!is_bulk) route.first_link = sequencer;
+    if (!uses_usual_master) route.first_link = sequencer;
     result = co_await route_call<MutationResult>(
         router_, route, [&](RpcChannel& channel) { return exchange_directly(channel, request); });
   } else {
@@ -80,6 +83,17 @@ Task<Result<MutationResult>> MutationSender::send_mutation(MutateRequest& reques
     if (is_measured) policy_.record_latency(path, reply_time_ - start_time);
   }
   co_return result;
+}
+
+// A write of kMaxChunkSize from an unaligned buffer reaches a mount in two, of which the second has
+// less than a page.
+bool MutationSender::is_tail_write(const MutateRequest& request, bool is_bulk) {
+  const auto* write = std::get_if<operation::Write>(&request.operation);
+  if (write == nullptr) return false;
+  if (!is_bulk) return bulk_files_.erase(write->location.base) > 0;
+  if (bulk_files_.size() == kMaxBulkFileCount) bulk_files_.clear();
+  bulk_files_.insert(write->location.base);
+  return false;
 }
 
 // Returns null if the direct path is unavailable.

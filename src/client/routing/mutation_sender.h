@@ -30,6 +30,7 @@ class MutationSender {
     MonotonicTime retry_time;
   };
 
+  bool is_tail_write(const MutateRequest& request, bool is_bulk);
   NodeLink* find_sequencer(MonotonicTime now) const;
   void subscribe_to_masters(MonotonicTime now);
   Task<> run_subscription(NodeLink& link, Subscription& subscription);
@@ -55,6 +56,7 @@ class MutationSender {
   size_t large_write_count_ = 0;
   std::map<const NodeLink*, Subscription> subscriptions_;
   std::set<uint64_t> unused_ticket_ids_;
+  std::set<InodeId> bulk_files_;  // Those whose last write was a bulk one.
   AcknowledgementTable acknowledgements_;
   Notifier message_received_;
   TaskScope tasks_;

@@ -1,6 +1,7 @@
 #include "replication/matching/anchors.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "base/checksum.h"
@@ -13,27 +14,33 @@ constexpr size_t kGroupSize = 128;
 constexpr uint64_t kIndexedRatio = 16;
 constexpr size_t kMaxIndexedCount = 48;
 
-// Unlike a rolling hash, it does not depend on the previous offset, so SSE2 and NEON compute eight
-// at once.
-int16_t hash_offset(const char* bytes) {
-  uint16_t first = 0;
-  uint16_t second = 0;
+using Words [[gnu::vector_size(16)]] = uint16_t;
+
+// Unlike a rolling hash, it does not depend on the previous offset. So with `Words`, SSE2 and NEON
+// compute it for eight offsets at once, two bytes apart.
+template <typename T>
+T hash_offset(const char* bytes) {
+  T first{};
+  T second{};
   std::memcpy(&first, bytes, sizeof first);
   std::memcpy(&second, bytes + 11, sizeof second);
-  return static_cast<int16_t>(first * 0x9e37U + second * 0x6c8dU);
+  if constexpr (std::is_integral_v<T>) {
+    return first * 0x9e37U + second * 0x6c8dU;
+  } else {
+    return first * uint16_t{0x9e37} + second * uint16_t{0x6c8d};
+  }
 }
 
-// The compiler vectorizes this loop.
 bool has_anchor(const char* group) {
-  int16_t minimum = INT16_MAX;
-  for (size_t parity = 0; parity < 2; ++parity) {
-#pragma clang loop unroll(disable)
-    for (size_t index = 0; index < kGroupSize / 2; ++index) {
-      const int16_t hash = hash_offset(group + parity + 2 * index);
-      minimum = hash < minimum ? hash : minimum;
-    }
+  using Hashes [[gnu::vector_size(16)]] = int16_t;
+  Hashes minimum{};
+#pragma unroll
+  for (size_t offset = 0; offset < kGroupSize; offset += sizeof(Words)) {
+    const auto even = std::bit_cast<Hashes>(hash_offset<Words>(group + offset));
+    const auto odd = std::bit_cast<Hashes>(hash_offset<Words>(group + offset + 1));
+    minimum = __builtin_elementwise_min(minimum, __builtin_elementwise_min(even, odd));
   }
-  return minimum < kAnchorThreshold;
+  return __builtin_reduce_min(minimum) < kAnchorThreshold;
 }
 
 }  // namespace
@@ -50,7 +57,8 @@ std::vector<fs::Anchor> find_anchors(std::string_view bytes, uint64_t salt) {
       offset += kGroupSize;
       continue;
     }
-    while (hash_offset(bytes.data() + offset) >= kAnchorThreshold) ++offset;
+    while (static_cast<int16_t>(hash_offset<uint16_t>(bytes.data() + offset)) >= kAnchorThreshold)
+      ++offset;
     add_anchor(offset);
     offset += kAnchorSize;
   }

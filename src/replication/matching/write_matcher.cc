@@ -13,6 +13,7 @@ constexpr size_t kMaxAttemptCount = 8;
 // After a change, the source is searched this far around the expected offset.
 constexpr int64_t kSearchDistance = 256 * kKiB;
 constexpr int64_t kReadAheadSize = 2 * kMiB;
+constexpr uint64_t kMaxSequentialGap = 64 * kKiB;  // Small writes may lie in between.
 
 // After this many new bytes a stream's source is no longer tried, and then no longer expected.
 constexpr uint64_t kMaxContinuedSize = 4 * kMiB;
@@ -60,7 +61,7 @@ WriteMatcher::WriteMatcher(Runtime& runtime, Disk& disk, btree::Tree& tree,
       sources_(runtime, chunks) {}
 
 bool WriteMatcher::has_recent_match(const WriteOrigin& origin) const {
-  return get_stream(origin).unmatched_size < kMaxExpectedSize;
+  return get_stream(origin.owner, origin.destination.file).unmatched_size < kMaxExpectedSize;
 }
 
 Task<bool> WriteMatcher::has_source(const WriteOrigin& origin, const ScannedData& prefix) {
@@ -76,11 +77,12 @@ Task<std::optional<WriteMatcher::Outcome>> WriteMatcher::match_write(const Write
                                                                      const ScannedData& data) {
   const MonotonicTime start_time = runtime_.get_time();
   const auto size = static_cast<uint32_t>(data.bytes.size());
-  Stream stream = get_stream(origin);
+  Stream stream = get_stream(origin.owner, origin.destination.file);
   // The client has supplied the offset, which the shifts must not overflow.
   const auto offset =
       static_cast<int64_t>(origin.destination.offset.value_or(stream.end_offset) % (1ULL << 60));
-  const bool is_sequential = std::exchange(stream.end_offset, offset + size) == uint64_t(offset);
+  const bool is_sequential =
+      offset - std::exchange(stream.end_offset, offset + size) <= kMaxSequentialGap;
   Search search{origin, data, start_time + kTimeout};
   if (stream.skip_count > 0) {
     --stream.skip_count;
@@ -104,19 +106,44 @@ Task<std::optional<WriteMatcher::Outcome>> WriteMatcher::match_write(const Write
   } else if (search.indexed_attempt_count > 0) {
     stream.skip_count = std::min(++stream.failure_count / kFailuresPerSkip, kMaxSkipCount);
   }
+
+  matches.limit_fragmentation();
+  stream.ends_with_match = is_worthwhile() && matches.get_matches().back().get_end() == size;
   if (stream.unmatched_size < 2 * kMaxExpectedSize || stream.failure_count > 0) {
     put_stream(origin, stream);
   }
-
-  matches.limit_fragmentation();
   const uint64_t epoch = is_worthwhile() ? co_await prove_matches(search) : 0;
-  const Duration duration = runtime_.get_time() - start_time;
-  failure_count_ += search.has_failed ? 1 : 0;
-  if (search.has_failed && duration >= kMinPenalizedDuration) {
-    resume_time_ = runtime_.get_time() + kPenaltyFactor * std::min(duration, kTimeout);
-  }
+  record_outcome(search);
   if (!is_worthwhile()) co_return std::nullopt;
   co_return Outcome{describe_matches(matches, epoch), matches.copy_remainder()};
+}
+
+bool WriteMatcher::continues_match(uint64_t owner, const operation::Write& write) const {
+  const Stream stream = get_stream(owner, write.location.base);
+  return stream.ends_with_match && write.location.path.empty() &&
+         (write.appends || write.offset == stream.end_offset) &&
+         runtime_.get_time() >= resume_time_;
+}
+
+Task<std::optional<fs::MatchedData>> WriteMatcher::match_tail(const WriteOrigin& origin,
+                                                              Buffer bytes) {
+  const ScannedData data{std::move(bytes)};
+  const auto size = static_cast<int64_t>(data.bytes.size());
+  Stream stream = get_stream(origin.owner, origin.destination.file);
+  const int64_t shift = stream.source.shift + static_cast<int64_t>(stream.end_offset);
+  stream.end_offset += size;
+  stream.ends_with_match = false;
+  put_stream(origin, stream);
+
+  Search search{origin, data, runtime_.get_time() + kTimeout};
+  auto extents = co_await list_extents(origin, stream.source.file, shift, shift + size);
+  co_await read_extents(search, extents);
+  search.matches.compare_bytes(extents, shift);
+  const auto is_whole = [&] { return search.matches.get_matched_size() == size; };
+  const uint64_t epoch = is_whole() ? co_await prove_matches(search) : 0;
+  record_outcome(search);
+  if (!is_whole()) co_return std::nullopt;
+  co_return describe_matches(search.matches, epoch);
 }
 
 void WriteMatcher::append_metrics(std::vector<Metric>& metrics) const {
@@ -124,9 +151,9 @@ void WriteMatcher::append_metrics(std::vector<Metric>& metrics) const {
   metrics.emplace_back("match_failures_total", failure_count_);
 }
 
-WriteMatcher::Stream WriteMatcher::get_stream(const WriteOrigin& origin) const {
+WriteMatcher::Stream WriteMatcher::get_stream(uint64_t owner, InodeId file) const {
   for (const auto* streams : {&streams_, &older_streams_}) {
-    const auto entry = streams->find({origin.owner, origin.destination.file});
+    const auto entry = streams->find({owner, file});
     if (entry != streams->end()) return entry->second;
   }
   return {};
@@ -161,11 +188,7 @@ Task<bool> WriteMatcher::try_source(Search& search, Candidate candidate, MatchLi
   ++search.attempt_count;
   search.indexed_attempt_count += is_indexed ? 1 : 0;
   co_await read_extents(search, extents);
-  matches = co_await chunk::process_bytes(runtime_, gap.end - gap.begin,
-                                          [list = matches, extents, shift]() mutable {
-                                            list.compare_bytes(extents, shift);
-                                            return std::move(list);
-                                          });
+  matches.compare_bytes(extents, shift);  // A hand-off to another thread would take as long.
   const std::vector<MatchList::Gap> gaps = matches.list_gaps(MatchList::kMinMatchSize);
   const bool has_matched = matches.get_matched_size() > initial_size;
   if (gaps.empty() || (is_indexed && !has_matched)) co_return has_matched;
@@ -235,6 +258,14 @@ Task<uint64_t> WriteMatcher::prove_matches(Search& search) {
     }
   }
   co_return epoch;
+}
+
+void WriteMatcher::record_outcome(const Search& search) {
+  if (!search.has_failed) return;
+  ++failure_count_;
+  const MonotonicTime now = runtime_.get_time();
+  const Duration duration = std::min(now - (search.deadline - kTimeout), kTimeout);
+  if (duration >= kMinPenalizedDuration) resume_time_ = now + kPenaltyFactor * duration;
 }
 
 Task<> WriteMatcher::read_ahead(WriteOrigin origin, InodeId file, int64_t offset) {

@@ -40,6 +40,11 @@ class WriteMatcher {
   // Returns nothing if the write should be stored whole.
   Task<std::optional<Outcome>> match_write(const WriteOrigin& origin, const ScannedData& data);
 
+  // A small write is matched only if it continues a match, and only as a whole. The kernel splits a
+  // large write from an unaligned buffer, and each generation would add the extents of its tail.
+  bool continues_match(uint64_t owner, const operation::Write& write) const;
+  Task<std::optional<fs::MatchedData>> match_tail(const WriteOrigin& origin, Buffer bytes);
+
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
@@ -55,6 +60,7 @@ class WriteMatcher {
     uint64_t unmatched_size = UINT64_MAX / 2;  // Since the last match.
     uint32_t failure_count = 0;                // Of the writes that were compared in vain.
     uint32_t skip_count = 0;
+    bool ends_with_match = false;
   };
 
   using StreamKey = std::pair<uint64_t, InodeId>;
@@ -70,7 +76,7 @@ class WriteMatcher {
     bool has_failed = false;  // A chunk was not read or not proven.
   };
 
-  Stream get_stream(const WriteOrigin& origin) const;
+  Stream get_stream(uint64_t owner, InodeId file) const;
   void put_stream(const WriteOrigin& origin, const Stream& stream);
   Task<> try_indexed_sources(Search& search);
   Task<bool> try_source(Search& search, Candidate candidate, MatchList::Gap gap, bool is_indexed);
@@ -78,6 +84,7 @@ class WriteMatcher {
                                                int64_t begin, int64_t end);
   Task<> read_extents(Search& search, std::vector<SourceExtent>& extents);
   Task<uint64_t> prove_matches(Search& search);
+  void record_outcome(const Search& search);
   Task<> read_ahead(WriteOrigin origin, InodeId file, int64_t offset);
 
   Runtime& runtime_;
