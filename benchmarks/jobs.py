@@ -1,7 +1,8 @@
 """Times the jobs of users, with ordinary programs, on any mounted filesystem.
 
 Run it as `scripts/benchmark jobs`. Without --writer, it starts a local cluster. It verifies the
-outcome of each command, and prints one JSON line for it.
+outcome of each command, and prints one JSON line for it. With --writeback-metadata each line has
+that label, and each time includes the wait until the command's changes are durable.
 """
 
 import argparse
@@ -41,6 +42,13 @@ class Filesystem:
         self.readers = readers
         self.cluster = cluster
         self.upcalls = UpcallCounter()
+        self.stages_changes = False
+
+    def wait_for_changes(self) -> None:
+        if self.stages_changes:
+            descriptor = os.open(self.writer, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)
 
     def read_costs(self) -> collections.Counter[str]:
         """Returns the request counts and CPU milliseconds of the local cluster, if there is one."""
@@ -90,6 +98,7 @@ class Job:
         initial_cpu_seconds = get_child_cpu_seconds()
         start_time = time.monotonic()
         output = run_command(*command, timeout=COMMAND_TIMEOUT_SECONDS).stdout
+        self.filesystem.wait_for_changes()
         seconds = time.monotonic() - start_time
         cpu_seconds = {"program": round(get_child_cpu_seconds() - initial_cpu_seconds, 2)}
         upcalls = collections.Counter(self.filesystem.upcalls.read_counts())
@@ -101,6 +110,8 @@ class Job:
             counts |= {name: costs[name] for name in ("queries", "commits")}
             cpu_seconds |= {name: costs[name] / 1000 for name in ("mounts", "nodes")}
         result = {"tree": self.tree.path.name, "job": self.name} | labels
+        if self.filesystem.stages_changes:
+            result["mode"] = "writeback-metadata"
         measurements = {
             "seconds": round(seconds, 3),
             "per_file": self._divide_by_file_count(counts),
@@ -123,6 +134,24 @@ def extract_archive(job: Job) -> None:
     run_command("tar", "-cf", job.local_path, "-C", job.tree.path, ".")
     job.path.mkdir()
     job.measure_command("tar", "-xf", job.local_path, "-C", job.path)
+    job.tree.verify_copy(job.path)
+
+
+def extract_zip_archive(job: Job) -> None:
+    archive = shutil.make_archive(str(job.local_path), "zip", job.tree.path)
+    job.measure_command("unzip", "-q", archive, "-d", job.path)
+    job.tree.verify_copy(job.path)
+
+
+def clone_repository(job: Job) -> None:
+    git = ["git", f"--git-dir={job.local_path}", f"--work-tree={job.tree.path}"]
+    identity = ["-c", "user.name=benchmark", "-c", "user.email=benchmark@localhost"]
+    run_command("git", "init", "--bare", job.local_path)
+    run_command(*git, "add", "--all", timeout=COMMAND_TIMEOUT_SECONDS)
+    run_command(*git, *identity, "commit", "--message=Add the tree")
+    run_command(*git, "repack", "-ad", timeout=COMMAND_TIMEOUT_SECONDS)
+    job.measure_command("git", "clone", "--no-local", job.local_path, job.path)
+    shutil.rmtree(job.path / ".git")
     job.tree.verify_copy(job.path)
 
 
@@ -180,6 +209,8 @@ MOUNT_JOBS: JobTable = {
     "cp-a-in": lambda job: copy_in(job, "cp", "-a"),
     "tar-in": extract_archive,
     "rsync-in": lambda job: copy_in(job, "rsync", "-a"),
+    "unzip-in": extract_zip_archive,
+    "git-clone-in": clone_repository,
     "cp-out": copy_out,
     "find": find_sizes,
     "ls": list_tree,
@@ -198,6 +229,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--files", type=int, default=3000, help="in `headers` and in `uneven`")
     parser.add_argument("--large-file-mib", type=int, default=512)
     add_mount_options_argument(parser)
+    parser.add_argument(
+        "--writeback-metadata", action="store_true", help="the writer's mount has that option"
+    )
     parser.add_argument("--writer", type=Path, help="a directory of a mounted filesystem")
     parser.add_argument(
         "--readers", type=Path, nargs="+", help="that directory on other mounts; default: --writer"
@@ -211,12 +245,13 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def mount_cluster(cluster: Cluster, options: list[str]) -> Filesystem:
+def mount_cluster(cluster: Cluster, options: list[str], stages_changes: bool) -> Filesystem:
     """Gives each mount a node of its own, so that no reader warms a cache for another."""
     cluster.start_all_nodes(caches=2)
     # Both strict mounts use followers, as most clients do, whichever master was elected.
     _, writer_node, reader_node, *_ = cluster.rank_masters()
-    writer = cluster.mount_node(writer_node, *options).path
+    writer_options = ["--writeback-metadata"] if stages_changes else []
+    writer = cluster.mount_node(writer_node, *options, *writer_options).path
     readers = {
         "strict": cluster.mount_node(reader_node, *options).path,
         "lagging": cluster.mount_node("cache-1", *options).path,
@@ -247,7 +282,10 @@ def main() -> None:
             filesystem = Filesystem(writer, {str(path): path / writer.name for path in paths}, None)
         else:
             cluster = cleanup.enter_context(open_cluster(scratch / "cluster"))
-            filesystem = mount_cluster(cluster, arguments.mount_options)
+            filesystem = mount_cluster(
+                cluster, arguments.mount_options, arguments.writeback_metadata
+            )
+        filesystem.stages_changes = arguments.writeback_metadata
         for tree_name in dict.fromkeys(arguments.trees):
             for name in dict.fromkeys(arguments.jobs):
                 if tree_name != "large" or name in LARGE_FILE_JOBS:

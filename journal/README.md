@@ -24,6 +24,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Extending leases without a commit](lease-checks.md)
 - [Timeouts that count from the last progress](progress-timeouts.md)
 - [Large writes in flight that commit in order](staged-writes.md)
+- [Creating and deleting trees without waiting](writeback-metadata.md)
 - [Who a node is](identity.md)
 - [Reading a node that has no quorum](offline-reads.md)
 

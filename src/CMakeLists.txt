@@ -19,7 +19,8 @@ add_layer(consensus quorumfs_protocol)
 add_layer(fs quorumfs_btree quorumfs_chunk quorumfs_consensus)
 add_layer(replication quorumfs_fs)
 add_layer(node quorumfs_replication)
-add_layer(client quorumfs_chunk tomlplusplus::tomlplusplus)
+# Only client/staging uses fs, and the installed library omits its headers.
+add_layer(client quorumfs_chunk $<BUILD_INTERFACE:quorumfs_fs> tomlplusplus::tomlplusplus)
 add_layer(mount quorumfs_client PkgConfig::fuse3)
 add_layer(cli quorumfs_node quorumfs_mount CLI11::CLI11 nlohmann_json::nlohmann_json
           PkgConfig::httplib)

@@ -47,6 +47,7 @@ bool apply_option(MountArguments& arguments, const std::string& option) {
       {"wait", arguments.mount.waits_for_cluster},
       {"writable", arguments.is_writable},
       {"writeback", arguments.mount.buffers_writes},
+      {"writeback_metadata", arguments.mount.stages_changes},
       {"weak_coherence", arguments.mount.allows_weak_coherence}};
   for (const auto& [name, value] : switches) {
     if (option == name) return value = true;
@@ -95,6 +96,7 @@ std::vector<std::string> make_restart_command(const MountArguments& arguments) {
       {"--strict", arguments.is_strict},
       {"--writable", arguments.is_writable},
       {"--writeback", options.buffers_writes},
+      {"--writeback-metadata", options.stages_changes},
       {"-odefault_permissions", options.flags.has_parameter("default_permissions")}};
   for (const auto& [name, is_set] : switches) {
     if (is_set) command.emplace_back(name);
@@ -127,6 +129,7 @@ Result<MountArguments> resolve_mount_arguments(MountArguments arguments) {
       }
     }
   }
+  arguments.mount.buffers_writes |= arguments.mount.stages_changes;
   if (arguments.is_offline && arguments.is_strict) {
     return make_error(ErrorCode::invalid_argument,
                       "--offline reads without a quorum, so it excludes --strict");

@@ -76,10 +76,16 @@ Task<> close_and_notify(std::shared_ptr<Session> session, Notifier& closed) {
 
 Result<std::unique_ptr<Client>> Client::create(Runtime& runtime, Network& network,
                                                ClientOptions options) {
+  auto components = QFS_TRY(create_components(runtime, network, std::move(options)));
+  return std::unique_ptr<Client>(new Client(std::move(components)));
+}
+
+Result<std::unique_ptr<ClientComponents>> Client::create_components(Runtime& runtime,
+                                                                    Network& network,
+                                                                    ClientOptions options) {
   QFS_TRY(check_options(options));
   if (options.is_offline) options.is_writable = options.uses_leases = false;
-  return std::unique_ptr<Client>(
-      new Client(std::make_unique<ClientComponents>(runtime, network, std::move(options))));
+  return std::make_unique<ClientComponents>(runtime, network, std::move(options));
 }
 
 Client::Client(std::unique_ptr<ClientComponents> components) : components_(std::move(components)) {}

@@ -152,7 +152,8 @@ class Client {
   // Sends `data`, of at most kMaxChunkSize bytes, to the masters ahead of its write. If that fails,
   // write_staged_data sends it. So several transfers can overlap, and their writes still be
   // ordered.
-  Task<StagedData> stage_data(const FileHandle& file, const operation::Write& write, Buffer data);
+  Task<StagedData> stage_data(const FileHandle& file, operation::Write write, Buffer data);
+  Task<StagedData> stage_data(Caller caller, operation::Write write, Buffer data);
   virtual Task<Result<MutationResult>> write_staged_data(FileHandle& file, operation::Write write,
                                                          StagedData data);
 
@@ -253,8 +254,8 @@ class Client {
   // Both return verified bytes, fewer than `size` only at the end of the file. The first reads
   // ahead. The second needs no open, and takes one round trip for up to 256 KiB.
   Task<Result<BufferChain>> read_file(FileHandle& file, uint64_t offset, uint64_t size);
-  Task<Result<BufferChain>> read_file(Caller caller, Location location, uint64_t offset,
-                                      uint64_t size, Txid view_txid = 0);
+  virtual Task<Result<BufferChain>> read_file(Caller caller, Location location, uint64_t offset,
+                                              uint64_t size, Txid view_txid = 0);
 
   // Like the first read_file. A read of up to kMaxChunkSize shows one version of the file.
   virtual Task<Result<FileData>> read_file_data(FileHandle& file, uint64_t offset, uint64_t size);
@@ -295,6 +296,11 @@ class Client {
 
  protected:
   explicit Client(std::unique_ptr<ClientComponents> components);
+
+  static Result<std::unique_ptr<ClientComponents>> create_components(Runtime& runtime,
+                                                                     Network& network,
+                                                                     ClientOptions options);
+  Status check_mutation_access(const FileHandle& file, const Operation& operation) const;
 
   template <typename Answer>
   static Task<Result<Answer>> extract_answer(Task<Result<QueryResponse>> exchange) {

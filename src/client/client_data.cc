@@ -148,12 +148,15 @@ Task<Result<BufferChain>> Client::read_file(Caller caller, Location location, ui
       .bytes;
 }
 
+Status Client::check_mutation_access(const FileHandle& file, const Operation& operation) const {
+  if (!file.reference_) return ErrorCode::read_only;
+  if (!relies_on_open(operation)) return {};
+  return check_access_mode(*components_, file.access_mask_, W_OK);
+}
+
 Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation operation, Buffer data,
                                                  Preconditions preconditions) {
-  if (!file.reference_) co_return ErrorCode::read_only;
-  if (relies_on_open(operation)) {
-    QFS_CO_TRY(check_access_mode(*components_, file.access_mask_, W_OK));
-  }
+  QFS_CO_TRY(check_mutation_access(file, operation));
   co_return co_await components_->run_mutation(&*file.reference_,
                                                {.caller = file.caller_,
                                                 .operation = std::move(operation),
@@ -161,13 +164,17 @@ Task<Result<MutationResult>> Client::mutate_file(FileHandle& file, Operation ope
                                                std::move(data));
 }
 
-Task<StagedData> Client::stage_data(const FileHandle& file, const operation::Write& write,
-                                    Buffer data) {
+Task<StagedData> Client::stage_data(const FileHandle& file, operation::Write write, Buffer data) {
+  write.location = {file.get_inode()};
+  return stage_data(file.caller_, std::move(write), std::move(data));
+}
+
+Task<StagedData> Client::stage_data(Caller caller, operation::Write write, Buffer data) {
   const Semaphore::Permit permit = co_await components_->write_memory.acquire(data.size());
   components_->chunks.evict_entries();  // They may have borrowed that memory.
   StagedData staged{co_await components_->encoder.encode_data(std::move(data))};
   if (staged.encoded_chunk.size() < kMinStagedSize) co_return staged;
-  StageChunkRequest request{staged.encoded_chunk, file.caller_, file.get_inode()};
+  StageChunkRequest request{staged.encoded_chunk, std::move(caller), write.location.base};
   if (!write.appends) request.offset = write.offset;
   auto ticket = co_await stage_chunk(components_->router, std::move(request));
   if (ticket) staged.ticket = ticket.take_value();

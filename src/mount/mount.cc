@@ -7,6 +7,7 @@
 
 #include "base/huge_page_pool.h"
 #include "base/print.h"
+#include "client/staging/staging_client.h"
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
 #include "mount/kernel/fuse_kernel.h"
@@ -128,6 +129,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                    LinkRemovals(loop, kernel),
                    options.buffers_writes};
   state.is_hard = options.is_hard;
+  state.staging = dynamic_cast<client::StagingClient*>(&client);
   state.saved_listings = &resources.state->listings;
   FuseSession session(loop, state, resources, fence);
   const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };
@@ -212,8 +214,8 @@ Task<Status> serve_mount(EventLoop& loop, Network& network, client::ClientOption
                          MountOptions options, absl::AnyInvocable<void(Txid)> on_ready) {
   MountResources resources = QFS_CO_TRY(MountResources::create(options.restart_command));
   const uint64_t memory_limit = client_options.memory_limit;
-  const auto client =
-      QFS_CO_TRY(create_client(loop, network, std::move(client_options), *resources.state));
+  const auto client = QFS_CO_TRY(create_client(loop, network, std::move(client_options),
+                                               options.stages_changes, *resources.state));
   const Status status = co_await mount_and_serve(loop, *client, std::move(options), memory_limit,
                                                  resources, std::move(on_ready));
   co_await client->close_session();
@@ -225,8 +227,8 @@ Task<Status> resume_mount(EventLoop& loop, Network& network, client::ClientOptio
   MountResources resources = QFS_CO_TRY(MountResources::inherit());
   options.mount_point = resources.state->mount_point.data();
   const uint64_t memory_limit = client_options.memory_limit;
-  const auto client =
-      QFS_CO_TRY(create_client(loop, network, std::move(client_options), *resources.state));
+  const auto client = QFS_CO_TRY(create_client(loop, network, std::move(client_options),
+                                               options.stages_changes, *resources.state));
   ++resources.state->generation;
   if (options.is_hard) client->disable_timeout();
   const Status status = co_await run_daemon(

@@ -161,6 +161,9 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
   if (volume_.semantics_version < kPreconditionSemanticsVersion) request.preconditions.clear();
   if (volume_.semantics_version < kExclusiveLeaseSemanticsVersion &&
       uses_exclusive_lease(request.operation)) {
+    // A batch follows a grant, so this master is behind. A final error would lose its changes.
+    if (std::holds_alternative<operation::Batch>(request.operation))
+      co_return make_error(ErrorCode::unavailable, "the master has yet to apply the lease");
     co_return make_error(ErrorCode::not_supported,
                          "exclusive leases need `quorumfs upgrade finalize`");
   }

@@ -3,6 +3,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/full_disk_run.h"
 #include "simulation/matching_run.h"
+#include "simulation/staging_run.h"
 #include "simulation/workload.h"
 
 namespace quorumfs {
@@ -12,6 +13,7 @@ constexpr Duration kFaultDuration = 12s;
 constexpr int kProgressStepCount = 10;
 constexpr uint64_t kFullDiskSeedInterval = 20;
 constexpr uint64_t kMatchingSeedInterval = 40;
+constexpr uint64_t kStagingSeedOffset = 3;  // From each seed of a full disk.
 
 ClusterShape draw_shape(Random& random) {
   ClusterShape shape{.master_count = random.draw_bool(0.8) ? 5U : 3U};
@@ -184,6 +186,7 @@ class RandomRun {
 RunResult run_random_simulation(uint64_t seed) {
   if (seed % kFullDiskSeedInterval == 0) return run_full_disk_simulation(seed);
   if (seed % kMatchingSeedInterval == 2) return run_matching_simulation(seed);
+  if (seed % kFullDiskSeedInterval == kStagingSeedOffset) return run_staging_simulation(seed);
   return RandomRun(seed).run_to_completion();
 }
 

@@ -69,10 +69,15 @@ void SimulatedCluster::retire_node(SimulatedNode& node) {
   std::erase(active_nodes_, &node);
 }
 
+client::ClientOptions SimulatedCluster::add_nodes(client::ClientOptions options) const {
+  if (options.nodes.empty()) options.nodes = descriptors_;
+  return options;
+}
+
 std::unique_ptr<client::Client> SimulatedCluster::create_client(
     SimulatedMachine& machine, client::ClientOptions options) const {
-  if (options.nodes.empty()) options.nodes = descriptors_;
-  return client::Client::create(machine, machine.get_network(), std::move(options)).value();
+  return client::Client::create(machine, machine.get_network(), add_nodes(std::move(options)))
+      .value();
 }
 
 SimulatedMachine& SimulatedCluster::add_client_machine(CredentialRole role) {

@@ -70,7 +70,9 @@ class SimulatedCluster {
   // Stops `node` and omits it from get_nodes.
   void retire_node(SimulatedNode& node);
 
-  // Uses all nodes unless `options` lists some. The client must be destroyed before the cluster.
+  // Both use all nodes unless `options` lists some. The client must be destroyed before the
+  // cluster.
+  client::ClientOptions add_nodes(client::ClientOptions options) const;
   std::unique_ptr<client::Client> create_client(SimulatedMachine& machine,
                                                 client::ClientOptions options) const;
   SimulatedMachine& add_client_machine(CredentialRole role = CredentialRole::admin);

@@ -142,6 +142,9 @@ void add_mount_command(CLI::App& program) {
                   "Retry until the cluster answers, as a mount from /etc/fstab does");
   parser.add_flag("--writeback", options.buffers_writes,
                   "Buffer small writes; they are durable and visible only after fsync or close");
+  parser.add_flag("--writeback-metadata", options.stages_changes,
+                  "Also create and delete trees without waiting; that is durable and visible only "
+                  "after fsync, `sync DIRECTORY` or a rename of the tree");
   parser
       .add_option("--disk-cache", arguments.disk_cache_directory,
                   "Keep file data in this local directory, across mounts and reboots")

@@ -230,7 +230,8 @@ bool FileLeaseTable::may_end_coverage(const Operation& change) const {
          std::holds_alternative<operation::Unlink>(change) ||
          std::holds_alternative<operation::RemoveDirectory>(change) ||
          std::holds_alternative<operation::InstallFile>(change) ||
-         std::holds_alternative<operation::RemoveTree>(change);
+         std::holds_alternative<operation::RemoveTree>(change) ||
+         std::holds_alternative<operation::Batch>(change);
 }
 
 // The PendingChange has removed from the InodeCache all coverage that `change` can end.

@@ -76,8 +76,9 @@ void PendingChange::begin_change(const T& change) {
       cache_.distrust_lease(directory);
       cache_.grants_.erase(directory);
     }
-  } else if constexpr (requires { change.location; } &&
-                       !kIsOneOf<T, operation::AcquireLease, operation::SetQuota>) {
+  } else if constexpr (std::same_as<T, operation::Batch> || (requires {
+                         change.location;
+                       } && !kIsOneOf<T, operation::AcquireLease, operation::SetQuota>)) {
     hold_everything();
   }
 }

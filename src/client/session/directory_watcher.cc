@@ -48,6 +48,7 @@ void DirectoryWatcher::stop_watching() {
 
 Task<Status> DirectoryWatcher::add_directories(std::vector<InodeId> directories) {
   if (!uses_leases_) co_return {};
+  if (barrier_) QFS_CO_TRY(co_await barrier_());
   added_directories_.insert(directories.begin(), directories.end());
   for (const InodeId inode : directories) directories_.try_emplace(inode);
   if (!std::exchange(is_maintaining_, true)) tasks_.spawn(maintain_positions());

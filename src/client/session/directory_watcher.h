@@ -50,6 +50,9 @@ class DirectoryWatcher {
   void start_watching(PositionCache& cache) { cache_ = &cache; }
   void stop_watching();
 
+  // add_directories then waits for `barrier`, after which the cluster has each known directory.
+  void set_barrier(std::function<Task<Status>()> barrier) { barrier_ = std::move(barrier); }
+
   // Returns once the cache has been told the current positions of `directories` and their
   // ancestors, and will be told each later one. After a failure, that continues in the background.
   Task<Status> add_directories(std::vector<InodeId> directories);
@@ -116,6 +119,7 @@ class DirectoryWatcher {
   bool needs_reload_ = false;
   bool is_answering_ = false;
   bool is_maintaining_ = false;
+  std::function<Task<Status>()> barrier_;
   TaskScope tasks_;
 };
 

@@ -261,6 +261,10 @@ Task<> LeaseManager::poll_recalls() {
         tasks_.spawn(session_.get_file_leases().answer_recall(file, recall_txid_));
       }
     }
+    for (const InodeId id : recalls->directories) {
+      if (is_exclusive_id(id)) session_.record_exclusive_recall(to_subtree_root(id));
+    }
+    std::erase_if(recalls->directories, is_exclusive_id);
     for (const InodeId directory : recalls->directories) {
       if (released_directories_.contains(directory)) continue;
       const LeaseCache::Grant grant = cache_.get_grant(directory);

@@ -162,6 +162,7 @@ Task<> LockManager::run_change(std::shared_ptr<Change> change) {
 
 Task<> LockManager::apply_change(Change& change, Owner& owner) {
   const Semaphore::Permit permit = co_await owner.mutex.acquire();
+  if (barrier_) co_await barrier_();
   const bool acquires = change.lock.type != LockType::unlocked;
   if (acquires && !change.is_awaited) co_return;
 

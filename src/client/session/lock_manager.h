@@ -15,6 +15,9 @@ class LockManager {
   LockManager(Router& router, View& view, OpenSet& open_set)
       : router_(router), view_(view), open_set_(open_set) {}
 
+  // Each change of a lock then waits for `barrier` first.
+  void set_barrier(std::function<Task<>()> barrier) { barrier_ = std::move(barrier); }
+
   // Fails with would_block on a conflict.
   Task<Status> set_lock(std::shared_ptr<Session> session, Caller caller, InodeId inode,
                         FileLock lock);
@@ -68,6 +71,7 @@ class LockManager {
   OpenSet& open_set_;
   std::map<OwnerKey, Owner> owners_;
   uint64_t last_wait_id_ = 0;
+  std::function<Task<>()> barrier_;
   TaskScope tasks_;
 };
 

@@ -20,6 +20,14 @@ constexpr Duration kFailureRetryInterval = 100ms;
 // Each copy of OpenSession opens a session, and an unused one retains orphans until it expires.
 constexpr Duration kOpenHedgeDelay = 500ms;
 
+size_t get_data_size(const MutateRequest& request) {
+  size_t size = request.encoded_chunk.size();
+  if (const auto* batch = std::get_if<operation::Batch>(&request.operation)) {
+    for (const operation::BatchStep& step : batch->steps) size += step.encoded_chunk.size();
+  }
+  return size;
+}
+
 }  // namespace
 
 Session::Session(Router& router, const ClientOptions& options, View& view, ReaderTable& readers,
@@ -209,7 +217,7 @@ Task<Result<MutationResult>> Session::send_mutation(MutateRequest request, bool 
     QFS_CO_TRY(co_await file_leases_.prepare_change(request.operation));
   }
 
-  const bool is_bulk = request.encoded_chunk.size() > kMaxControlChunkSize;
+  const bool is_bulk = get_data_size(request) > kMaxControlChunkSize;
   bool may_have_run = false;
   auto result = co_await sender_.send_mutation(
       request, {.request_class = is_bulk ? RequestClass::bulk_write : RequestClass::mutation,

@@ -70,6 +70,23 @@ class Session final : public FileLeaseTable::Sender {
   // Keeps the leases valid for a short while, by lease checks or by frequent heartbeats.
   void record_lease_use(MonotonicTime now);
 
+  // These concern the leases that were granted in `lease_epoch`.
+  MonotonicTime get_term_end_time(uint64_t lease_epoch) const {
+    return !has_ended() && lease_epoch_ == lease_epoch ? extension_time_ + kLeaseTerm
+                                                       : MonotonicTime();
+  }
+  bool has_lost_leases(uint64_t lease_epoch) const {
+    return has_ended() || lease_epoch_ > lease_epoch;
+  }
+
+  // The handler gets the root of each recalled exclusive lease, and must release it.
+  void set_exclusive_recall_handler(std::function<void(InodeId)> handler) {
+    on_exclusive_recall_ = std::move(handler);
+  }
+  void record_exclusive_recall(InodeId root) {
+    if (on_exclusive_recall_) on_exclusive_recall_(root);
+  }
+
  private:
   enum class State : uint8_t { opening, refused, open, closed, expired };
 
@@ -96,6 +113,7 @@ class Session final : public FileLeaseTable::Sender {
   OpenSet& open_set_;
   const std::function<void(const Session&)> on_end_;
   const std::function<void(SessionId)> on_open_;
+  std::function<void(InodeId)> on_exclusive_recall_;
   const std::string client_name_;
   State state_ = State::opening;
   Error refusal_;

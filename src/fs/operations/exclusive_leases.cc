@@ -87,7 +87,7 @@ OperationResult describe_subtrees(const OperationContext& context, std::span<con
   apply_limit(state.available_bytes, volume.max_embedded_bytes, volume.get_embedded_bytes());
   for (const InodeId root : roots) {
     for (const Quota& quota : QFS_TRY(read_quotas(transaction, root))) {
-      apply_limit(state.available_bytes, quota.max_bytes, get_total_size(quota.usage));
+      apply_limit(state.available_bytes, get_byte_limit(quota), get_total_size(quota.usage));
       apply_limit(state.available_file_count, quota.max_file_count, quota.usage.file_count);
     }
   }

@@ -159,10 +159,8 @@ Status check_step(const operation::BatchStep& step) {
   const auto* create = std::get_if<operation::Create>(&step.operation);
   const bool has_unexpected_data =
       !step.encoded_chunk.empty() && !std::holds_alternative<operation::Write>(step.operation);
-  const bool has_request =
-      create != nullptr && (create->lease_scope != LeaseScope::none || create->is_unnamed ||
-                            create->reserves_inodes || create->reserved_inode != InodeId{});
-  if (has_unexpected_data || has_request || step.time == WallTime::max()) {
+  if (has_unexpected_data || (create != nullptr && !is_plain_create(*create)) ||
+      step.time == WallTime::max()) {
     return make_error(ErrorCode::invalid_argument, "invalid step in a batch: index={}",
                       step.operation.index());
   }
@@ -229,6 +227,11 @@ CredentialRole get_required_role(const T& operation) {
 
 uint64_t compute_owner(std::string_view credential_name) {
   return compute_checksum(credential_name);
+}
+
+bool is_plain_create(const operation::Create& create) {
+  return create.lease_scope == LeaseScope::none && !create.is_unnamed && !create.reserves_inodes &&
+         create.reserved_inode == InodeId{};
 }
 
 Status validate_caller(const Caller& caller) {

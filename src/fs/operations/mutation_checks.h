@@ -21,4 +21,7 @@ Status validate_preconditions(const Preconditions& preconditions);
 // Fails with `unauthorized` unless `role` may send `operation`.
 Status authorize_operation(CredentialRole role, const Operation& operation);
 
+// True if `create` asks for nothing but a named file, as a step of a batch must.
+bool is_plain_create(const operation::Create& create);
+
 }  // namespace quorumfs::fs

@@ -23,12 +23,6 @@ bool exceeds_limit(__uint128_t old_usage, __uint128_t new_usage, __uint128_t lim
   return limit != 0 && new_usage > std::max(old_usage, limit);
 }
 
-// The limit for the files with a name.
-uint64_t get_byte_limit(const Quota& quota) {
-  if (quota.max_bytes == 0 || quota.orphan_bytes <= quota.max_bytes) return quota.max_bytes;
-  return quota.max_bytes - std::min(quota.max_bytes - 1, quota.orphan_bytes - quota.max_bytes);
-}
-
 void narrow_room(uint64_t limit, __uint128_t available, __uint128_t used, QuotaRoom& room) {
   const auto remainder = static_cast<uint64_t>(available - std::min(available, used));
   if (limit != 0 && (room.limit == 0 || remainder < room.remainder)) room = {limit, remainder};
@@ -96,6 +90,11 @@ Result<std::vector<Quota>> read_quotas(Transaction& transaction, InodeId directo
     quotas.push_back(read_quota(transaction, limited));
   }
   return quotas;
+}
+
+uint64_t get_byte_limit(const Quota& quota) {
+  if (quota.max_bytes == 0 || quota.orphan_bytes <= quota.max_bytes) return quota.max_bytes;
+  return quota.max_bytes - std::min(quota.max_bytes - 1, quota.orphan_bytes - quota.max_bytes);
 }
 
 void narrow_room(const Quota& quota, SpaceUsage& usage) {

@@ -24,6 +24,9 @@ Quota read_quota(Reader& reader, InodeId directory);
 // Returns each quota at or above `directory`.
 Result<std::vector<Quota>> read_quotas(Transaction& transaction, InodeId directory);
 
+// Returns the limit for the files with a name.
+uint64_t get_byte_limit(const Quota& quota);
+
 // Lowers the room in `usage` to that of `quota`.
 void narrow_room(const Quota& quota, SpaceUsage& usage);
 

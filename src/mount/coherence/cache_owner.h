@@ -191,6 +191,7 @@ class CacheOwner final : public client::ExternalCache {
   // writes and change_attributes do so themselves.
   bool has_early_writes(InodeId file) const;
   Task<> flush_writes(InodeId file);
+  Task<Status> flush_all_buffers() { return write_buffers_.flush_all_buffers(); }
 
   // Writes the mapped pages of `file` back and drops them, as each lock and unlock must.
   Task<> synchronize_mappings(InodeId file);

@@ -85,6 +85,18 @@ Task<> WriteBuffers::flush_buffer(InodeId inode) {
   co_await queue.emptied.wait();
 }
 
+Task<Status> WriteBuffers::flush_all_buffers() {
+  const uint64_t failure_count = failure_count_;
+  std::vector<InodeId> inodes;
+  for (auto& [inode, queue] : queues_) {
+    seal_buffer(queue.buffers.back());
+    inodes.push_back(inode);
+  }
+  for (const InodeId inode : inodes) co_await flush_buffer(inode);
+  if (failure_count_ != failure_count) co_return last_failure_;
+  co_return {};
+}
+
 void WriteBuffers::seal_buffer(WriteBuffer& buffer) {
   if (std::exchange(buffer.is_sealed, true)) return;
   for (const DirtyRanges::Range& range : buffer.ranges.take_ranges(kMaxChunkSize)) {
@@ -168,7 +180,8 @@ Task<> WriteBuffers::record_result(OpenFile& file, Result<MutationResult> result
   if (result) {
     std::ignore = co_await on_commit_(*result);
   } else {
-    file.write_status = result.error();
+    ++failure_count_;
+    file.write_status = last_failure_ = result.error();
   }
 }
 

@@ -40,6 +40,9 @@ class WriteBuffers {
   // Returns when the writes that are buffered for `inode` have committed or failed.
   Task<> flush_buffer(InodeId inode);
 
+  // The same for all files. Fails if one of those writes has.
+  Task<Status> flush_all_buffers();
+
  private:
   static constexpr size_t kMinQueueLength = 2;
   static constexpr size_t kMaxQueueLength = 8;
@@ -84,6 +87,8 @@ class WriteBuffers {
   std::map<InodeId, Queue> queues_;
   uint64_t last_buffer_id_ = 0;
   uint64_t total_size_ = 0;
+  uint64_t failure_count_ = 0;
+  Error last_failure_;
   size_t max_queue_length_ = kMinQueueLength;
   TaskScope tasks_;
 };

@@ -11,6 +11,7 @@
 #include "mount/operations/grant_operations.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/own_thread_operations.h"
+#include "mount/operations/staging_operations.h"
 #include "mount/operations/walk_operations.h"
 
 namespace quorumfs::mount {
@@ -163,6 +164,7 @@ bool FuseSession::intercept_request(fuse_req_t handle, std::span<const uint64_t>
     }
   }
   if (!has_old_handle) return false;
+  if (header.opcode == FUSE_FSYNCDIR) return false;  // It uses no handle.
   if (header.opcode == FUSE_READDIR || header.opcode == FUSE_READDIRPLUS ||
       header.opcode == FUSE_RELEASEDIR) {
     restore_directory(state_, state_.nodes.get_node(header.nodeid), file_handles.back());
@@ -248,7 +250,10 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
 Status FuseSession::start_serving() {
   fuse_args arguments{};
   fuse_opt_add_arg(&arguments, "quorumfs");
-  const fuse_lowlevel_ops operations = make_operation_table();
+  fuse_lowlevel_ops operations = make_operation_table();
+  // Without it, the kernel reports success by itself.
+  if (state_.staging != nullptr)
+    operations.fsyncdir = dispatch_request<sync_directory, OperationKind::mutation>;
   session_.reset(fuse_session_new(&arguments, &operations, sizeof(operations), this));
   fuse_opt_free_args(&arguments);
   const fuse_custom_io io{

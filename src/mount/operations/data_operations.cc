@@ -2,6 +2,7 @@
 
 #include "mount/kernel/calling_thread.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/staging_operations.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -53,10 +54,13 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
     co_await cache.write_pages(request.upcall.node_id, *file.handle, offset, std::move(bytes));
     co_return fuse_write_out{size};
   }
-  const bool may_buffer = request.mount.buffers_writes && (info.flags & (O_DSYNC | O_DIRECT)) == 0;
+  const bool is_synchronous = (info.flags & (O_DSYNC | O_DIRECT)) != 0;
+  const bool may_buffer = request.mount.buffers_writes && !is_synchronous &&
+                          !has_staged_writes(request.mount, request.node.inode);
   const bool appends = co_await is_append(request, file, offset, info.flags);
   QFS_CO_TRY(co_await cache.write_file(request.upcall, file, offset, std::move(bytes), appends,
                                        may_buffer));
+  if (is_synchronous) QFS_CO_TRY(co_await wait_for_staged_changes(request.mount));
   co_return fuse_write_out{size};
 }
 
@@ -64,6 +68,7 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
 Task<Status> sync_file(Request& request, int /*syncs_only_data*/, fuse_file_info info) {
   OpenFile& file = request.mount.files.get_object(info.fh);
   QFS_CO_TRY(co_await request.mount.cache.take_write_status(request.upcall.node_id, file));
+  QFS_CO_TRY(co_await wait_for_staged_changes(request.mount));
   co_return file.write_status;
 }
 

@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "mount/operations/operations.h"
+#include "mount/operations/staging_operations.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -114,6 +115,7 @@ Task<Status> flush_file(Request& request, fuse_file_info info) {
   if ((file.access_mask & W_OK) != 0) {
     QFS_CO_TRY(
         request.mount.cache.check_write_backs(request.upcall.node_id, file.synced_failure_number));
+    QFS_CO_TRY(check_staged_changes(request.mount));
   }
   co_return file.write_status;
 }

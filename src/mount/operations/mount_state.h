@@ -29,6 +29,10 @@
 #include "mount/operations/special_files.h"
 #include "mount/operations/working_directories.h"
 
+namespace quorumfs::client {
+class StagingClient;
+}
+
 namespace quorumfs::mount {
 
 struct OpenDirectory {
@@ -91,7 +95,8 @@ struct MountState {
   CallerReader callers;
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};
-  bool is_hard = false;  // See MountOptions.
+  bool is_hard = false;                      // See MountOptions.
+  client::StagingClient* staging = nullptr;  // `client`, if it stages changes.
   SavedListings* saved_listings = nullptr;
   LookupHistory lookups;
   BarrierChains barrier_chains{runtime, walker};

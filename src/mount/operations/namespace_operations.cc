@@ -2,6 +2,7 @@
 
 #include "mount/operations/mapped_stores.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/staging_operations.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -158,6 +159,7 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
   record_locked_entry(request, new_parent, new_name);
   const operation::Rename rename{{request.node.inode, name}, {new_parent.inode, new_name}, mode};
   const bool exchanges = mode == operation::RenameMode::exchange;
+  QFS_CO_TRY(co_await flush_before_rename(request.mount, request.node.inode, new_parent.inode));
   QFS_CO_TRY(co_await commit_renamed_stores(request, rename.source));
   if (exchanges) QFS_CO_TRY(co_await commit_renamed_stores(request, rename.destination));
   const InodeId target = mode == operation::RenameMode::replace

@@ -2,6 +2,7 @@
 
 #include "mount/kernel/calling_thread.h"
 #include "mount/operations/operations.h"
+#include "mount/operations/staging_operations.h"
 #include "protocol/mount_xattrs.h"
 
 namespace quorumfs::mount {
@@ -84,7 +85,13 @@ Task<Result<std::string>> find_real_name(Request& request, std::string_view name
 Task<Result<std::string>> read_xattr_value(Request& request, std::string_view name) {
   if (name == kSystemNewestTxidXattrName) name = kNewestTxidXattrName;
   QFS_CO_TRY(check_supported(name));
-  if (name == kClusterIdXattrName) co_return std::to_string(request.mount.client.get_cluster_id());
+  if (name == kLostChangesXattrName) co_return describe_lost_changes(request.mount);
+  if (name == kClusterIdXattrName) {
+    // The command that asks for this goes on to read the file with a client of its own.
+    if (check_staged_changes(request.mount))
+      QFS_CO_TRY(co_await wait_for_staged_changes(request.mount));
+    co_return std::to_string(request.mount.client.get_cluster_id());
+  }
   if (name == kVolumeIdXattrName) {
     co_return std::to_string(to_underlying(request.mount.client.get_volume_id()));
   }
@@ -177,6 +184,7 @@ Task<Status> set_xattr(Request& request, const char* name, const char* value, si
 
 Task<Status> remove_xattr(Request& request, const char* name) {
   QFS_CO_TRY(check_supported(name));
+  if (name == kLostChangesXattrName) co_return co_await clear_lost_changes(request);
   const auto result =
       co_await request.run_mutation(operation::RemoveXattr{request.node.get_location(), name});
   // The kernel also sends this for any user's chown, truncation, fallocate or clone. The masters

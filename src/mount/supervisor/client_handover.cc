@@ -1,6 +1,7 @@
 #include "mount/supervisor/client_handover.h"
 
 #include "base/log.h"
+#include "client/staging/staging_client.h"
 #include "io/process_identity.h"
 
 namespace quorumfs::mount {
@@ -14,7 +15,7 @@ std::atomic<SessionId>& get_own_session(SharedState& state) {
 
 Result<std::unique_ptr<client::Client>> create_client(Runtime& runtime, Network& network,
                                                       client::ClientOptions options,
-                                                      SharedState& state) {
+                                                      bool stages_changes, SharedState& state) {
   if (!state.is_supervised) state.cluster_id = options.cluster_id;
   QFS_TRY(network.get_process_identity().bind_volume(state.volume_id));
   if (!is_named_volume(state.volume_id) && options.cluster_id != state.cluster_id) {
@@ -24,7 +25,9 @@ Result<std::unique_ptr<client::Client>> create_client(Runtime& runtime, Network&
   }
   options.minimum_txid = state.view_txid;
   options.on_session_opened = [&state](SessionId session) { get_own_session(state) = session; };
-  return client::Client::create(runtime, network, std::move(options));
+  if (!stages_changes) return client::Client::create(runtime, network, std::move(options));
+  return QFS_TRY(client::StagingClient::create(runtime, network, std::move(options),
+                                               state.has_unsaved_changes));
 }
 
 Task<> close_dead_sessions(client::Client& client, SharedState& state) {

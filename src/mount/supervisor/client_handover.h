@@ -11,7 +11,7 @@ namespace quorumfs::mount {
 // first daemon's, in which the kernel's node IDs would be other files.
 Result<std::unique_ptr<client::Client>> create_client(Runtime& runtime, Network& network,
                                                       client::ClientOptions options,
-                                                      SharedState& state);
+                                                      bool stages_changes, SharedState& state);
 
 // Releases the locks and open files of dead daemons long before their sessions would expire.
 Task<> close_dead_sessions(client::Client& client, SharedState& state);

@@ -57,6 +57,7 @@ struct SharedState {
 
   std::atomic<uint32_t> generation;
   std::atomic<Txid> view_txid;
+  std::atomic<bool> has_unsaved_changes;           // See client::StagingClient.
   std::array<std::atomic<SessionId>, 8> sessions;  // The latest of each recent generation, or zero.
   std::atomic<size_t> grant_slot_count;            // No later slot has been used.
   std::array<std::atomic<uint64_t>, 1 << 22> grant_slots;  // Node IDs, or zero.

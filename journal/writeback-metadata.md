@@ -1,0 +1,45 @@
+# Creating and deleting trees without waiting
+
+On small files, a strict mount is within 1.3 times a daemon that only waits for each commit. `mount --writeback-metadata` removes the wait, and so gives up
+"durable when the call returns". [Caching](../docs/caching.md#creating-and-deleting-trees-without-waiting) states what it promises instead. The code is in `src/client/staging`.
+
+## Design
+
+| Part | Job |
+| --- | --- |
+| `SubtreePolicy` | Selects the directory to lease |
+| `SubtreeTable` | Acquires, renews and releases the exclusive leases, and fetches their records |
+| `SubtreeStore` | The records of one subtree, in the masters' own schema. It reports a key that it cannot know as a *miss* |
+| `Predictor` | Runs `fs::run_operation` and `fs::run_query` on a store |
+| `ChangeStream` | Sends the changes in order, in batches |
+| `StagingClient` | A `Client` that routes each call to the store or to the cluster. A mount without the option has none |
+
+**The rules exist once.** The client runs the masters' code on raw records. After a miss it discards the result, fetches the records (`ReadSubtree`) and runs the
+change again. Each step of a batch carries a checksum of its result, and the masters refuse a step whose result differs. So every run compares local and committed
+results, in production too. `AcquireSubtree` names the version of the rules, and fails if the masters have another.
+
+**The lease is exclusive.** Every other change in the subtree, also one of the holder, recalls it, and the holder releases it only when its changes are committed.
+Each batch checks the lease, and passes the claim check like any change. Readers do not recall it: they read the committed prefix.
+
+**One stream for the whole mount, with one batch in flight.** The prefix then holds across subtrees and across failover without further rules. A batch has up to 512 steps, so the
+round trip does not limit the rate. Adjacent writes are joined up to 1 MiB. Those of over 128 KiB are transferred ahead, eight at a time.
+
+**Inode numbers and times come from the client**, since `stat` must not change at the commit: numbers from ranges of 2,048 that the masters reserve, times from its estimate of the cluster's clock.
+
+**The backlog is bounded by its drain time.** Its limit grows while batches commit within 250 ms, up to an eighth of `memory_limit`. No change is accepted while the oldest is 1 s old, or
+after the lease's term. The stream uses at most half of the room that the last batch reported for quotas and the volume, so its own changes never exceed a limit unnoticed.
+
+## Decisions
+
+- **A loss fails the whole mount, until someone acknowledges it.** Failing only the subtree is not enough: a script would still create its `done` marker next to
+  the tree, or rename an ancestor. The supervisor's shared memory tells a new daemon that its predecessor had a backlog.
+- **Every rename of a directory, or between directories, is a barrier.** A program cannot know where the lease ends. rsync's renames within a directory are not.
+- **Removals start a lease after the third in a row**, and it moves to the parent as the walk climbs. The last `rmdir` of `rm -r` is outside the lease, and so a barrier.
+- **No file data is read from the backlog.** A read waits for the file's last change, and then takes the ordinary path.
+- **Only strict mounts.** A lagging view would have to merge two histories.
+- A lease that ends after fewer than 16 changes doubles the number of changes before the next, so two hosts in one directory do not recall each other in turn.
+
+## Tests
+
+`tests/simulation/staging_run.cc` runs a writer with this client beside another host, under faults, and compares each result and each state that the other host sees with a model. `staging_test.cc`
+has the directed cases, and `tests/system/test_mount_writeback_metadata.py` those with real processes.
