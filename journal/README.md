@@ -131,6 +131,8 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 
 - [ACLs, and one copy of the permission rules](acls.md)
 - [Descriptors on a credential that forbids root](credential-limits.md)
+- [Confining a credential to a directory](confinement.md)
+- [Serving only the bytes that a file refers to](sealed-ranges.md)
 - [Revoking credentials](credential-revocation.md)
 
 ## Commands

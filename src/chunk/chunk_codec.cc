@@ -247,7 +247,10 @@ Status check_range(const ChunkRange& range) {
   const ChunkReference& chunk = range.chunk;
   if (range.size > 0 && uint64_t{range.offset} + range.size <= chunk.logical_size &&
       chunk.logical_size <= kMaxChunkSize && chunk.stored_size > 0 &&
-      chunk.stored_size <= kMaxEncodedSize && chunk.id.offset <= kMaxChunkOffset) {
+      chunk.stored_size <= kMaxEncodedSize && chunk.id.offset <= kMaxChunkOffset &&
+      (!range.is_sealed() ||
+       (range.seal.begin <= range.offset && range.offset + range.size <= range.seal.end &&
+        range.seal.end <= chunk.logical_size))) {
     return {};
   }
   return make_error(

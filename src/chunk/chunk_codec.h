@@ -71,7 +71,8 @@ Result<Buffer> decode_chunk(const Buffer& encoded);
 
 Status check_size(size_t expected_size, size_t actual_size);
 
-// Fails with invalid_argument if `range` is empty, exceeds its chunk, or the chunk exceeds a limit.
+// Fails with invalid_argument if `range` is empty, exceeds its chunk or its seal, or the chunk
+// exceeds a limit.
 Status check_range(const ChunkRange& range);
 
 // The location of a ChunkSlice in an encoded chunk. The header starts at offset 0.

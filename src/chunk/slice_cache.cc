@@ -1,7 +1,9 @@
 #include "chunk/slice_cache.h"
 
+#include "base/codec.h"
 #include "base/log.h"
 #include "chunk/chunk_codec.h"
+#include "chunk/range_seal.h"
 
 namespace quorumfs::chunk {
 namespace {
@@ -23,6 +25,23 @@ uint32_t get_entry_begin(ChunkId id) {
 }
 
 uint32_t get_entry_end(ChunkId id) { return (id.offset % kMaxBlockCount + 1) * kBlockSize; }
+
+// The entry of a sealed range is a checksum and the bytes in [begin, end), which lie in one block.
+// Its ID is a hash of the chunk's reference, and those bounds.
+ChunkId make_sealed_id(const ChunkReference& chunk, uint64_t begin, uint64_t end) {
+  return {SegmentId{compute_checksum(encode_to_string(chunk))}, begin << 32 | end};
+}
+
+std::string compute_entry_checksum(ChunkId id, std::string_view bytes) {
+  const Checksum checksum = compute_checksum(bytes, to_underlying(id.segment) ^ id.offset);
+  return {reinterpret_cast<const char*>(&checksum), sizeof(checksum)};
+}
+
+// Returns the part of `range` from `offset` to the end of that block.
+ChunkRange clip_to_block(const ChunkRange& range, uint32_t offset) {
+  const auto end = std::min<uint32_t>(range.offset + range.size, align_up(offset + 1, kBlockSize));
+  return range.with_bounds(offset, end - offset);
+}
 
 }  // namespace
 
@@ -49,6 +68,17 @@ void SliceCache::insert_slice(const ChunkRange& range, const ChunkSlice& slice) 
   bytes += slice.blocks.view();
   bytes.resize(std::max(bytes.size(), kMaxHeaderSize));  // A read starts with that much.
   entries_.insert_bytes(id, bytes);
+}
+
+void SliceCache::insert_sealed_range(const ChunkRange& range, std::string_view bytes) {
+  if (is_open_ != true) return;
+  for (uint32_t offset = range.offset; offset < range.offset + range.size;) {
+    const uint32_t size = clip_to_block(range, offset).size;
+    const ChunkId id = make_sealed_id(range.chunk, offset, offset + size);
+    const std::string_view block = bytes.substr(offset - range.offset, size);
+    entries_.insert_bytes(id, compute_entry_checksum(id, block).append(block));
+    offset += size;
+  }
 }
 
 Task<> SliceCache::flush_cache() {
@@ -92,6 +122,12 @@ std::optional<SliceCache::Part> SliceCache::find_first_part(const ChunkRange& ra
 
 Task<> SliceCache::read_parts(ChunkRange range, std::optional<Buffer>& bytes) {
   while (!is_open_) co_await opening_finished_.wait();
+  if (range.is_sealed()) {
+    bytes = co_await read_sealed_range(range);
+    const auto unsealed = bytes ? std::nullopt : co_await find_unsealed_range(range);
+    if (!unsealed) co_return;
+    range = *unsealed;
+  }
   std::vector<Part> parts;
   while (range.size > 0) {
     const std::optional<Part> part = find_first_part(range);
@@ -125,6 +161,49 @@ Task<Result<Buffer>> SliceCache::read_part(Part part) {
     insert_slice(range, slice);
   }
   co_return bytes;
+}
+
+Task<std::optional<ChunkRange>> SliceCache::find_unsealed_range(ChunkRange range) {
+  const std::optional<Part> part = find_first_part(range);
+  if (!part) co_return std::nullopt;
+  const Result<Buffer> prefix = co_await entries_.read_bytes(part->entry_id, 0, kMaxHeaderSize);
+  if (!prefix) co_return std::nullopt;
+  ChunkReference chunk = describe_prefix(prefix->view()).value_or(ChunkReference());
+  chunk.id = range.chunk.id;
+  co_return match_sealed_range(range, chunk);
+}
+
+Task<std::optional<Buffer>> SliceCache::read_sealed_range(ChunkRange range) {
+  BufferChain chain;
+  for (uint32_t offset = range.offset; offset < range.offset + range.size;) {
+    std::optional<Buffer> block = co_await read_sealed_block(clip_to_block(range, offset));
+    if (!block) co_return std::nullopt;
+    offset += chain.emplace_back(std::move(*block)).size();
+  }
+  co_return flatten_chain(chain);
+}
+
+Task<std::optional<Buffer>> SliceCache::read_sealed_block(ChunkRange range) {
+  const ChunkId first_id = make_sealed_id(range.chunk, align_down(range.offset, kBlockSize), 0);
+  for (const ChunkId id :
+       entries_.list_ids(first_id, make_sealed_id(range.chunk, range.offset + 1, 0))) {
+    const auto begin = static_cast<uint32_t>(id.offset >> 32);
+    const auto end = static_cast<uint32_t>(id.offset);
+    if (end < range.offset + range.size) continue;
+    const Result<Buffer> entry =
+        co_await entries_.read_bytes(id, 0, sizeof(Checksum) + end - begin);
+    const Buffer bytes = entry ? entry->slice(sizeof(Checksum), end - begin) : Buffer();
+    if (!entry || !entry->view().starts_with(compute_entry_checksum(id, bytes.view()))) {
+      entries_.forget_chunk(id);
+      continue;
+    }
+    if (const auto segment = entries_.find_segment(id);
+        segment && entries_.is_near_eviction(*segment)) {
+      entries_.insert_bytes(id, entry->view());
+    }
+    co_return bytes.slice(range.offset - begin, range.size);
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace quorumfs::chunk

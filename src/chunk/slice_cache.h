@@ -19,6 +19,9 @@ class SliceCache {
   // `slice` has been verified for `range`. Does nothing if the disk is not keeping up.
   void insert_slice(const ChunkRange& range, const ChunkSlice& slice);
 
+  // The same for the `bytes` of a sealed range, which come without the chunk's header.
+  void insert_sealed_range(const ChunkRange& range, std::string_view bytes);
+
   // Makes the insertions survive the process, unless the disk is too slow.
   Task<> flush_cache();
 
@@ -34,6 +37,9 @@ class SliceCache {
   std::optional<Part> find_first_part(const ChunkRange& range) const;
   Task<> read_parts(ChunkRange range, std::optional<Buffer>& bytes);
   Task<Result<Buffer>> read_part(Part part);
+  Task<std::optional<ChunkRange>> find_unsealed_range(ChunkRange range);
+  Task<std::optional<Buffer>> read_sealed_range(ChunkRange range);
+  Task<std::optional<Buffer>> read_sealed_block(ChunkRange range);
 
   Runtime& runtime_;
   LossyDisk disk_;

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "base/text.h"
+#include "cli/cluster_path.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -57,6 +58,10 @@ bool apply_option(MountArguments& arguments, const std::string& option) {
     arguments.node_name = option.substr(key.size() + 1);
   } else if (option.starts_with("snapshot=")) {
     arguments.mount.snapshot_name = option.substr(key.size() + 1);
+  } else if (option.starts_with("subdirectory=")) {
+    std::string_view path = std::string_view(option).substr(key.size() + 1);
+    const bool is_quoted = path.size() >= 2 && path.starts_with('"') && path.ends_with('"');
+    arguments.subdirectory = is_quoted ? path.substr(1, path.size() - 2) : path;
   } else if (option.starts_with("disk_cache=")) {
     arguments.disk_cache_directory = option.substr(key.size() + 1);
   } else if (option.starts_with("disk_cache_size=")) {
@@ -75,7 +80,7 @@ bool apply_option(MountArguments& arguments, const std::string& option) {
   return true;
 }
 
-// The snapshot is left out, because a restarted daemon inherits its root.
+// The snapshot and the subdirectory are left out, because a restarted daemon inherits its root.
 std::vector<std::string> make_restart_command(const MountArguments& arguments) {
   const mount::MountOptions& options = arguments.mount;
   std::vector<std::string> command = {"quorumfs", "mount", "--restart", "--config",
@@ -137,6 +142,9 @@ Result<MountArguments> resolve_mount_arguments(MountArguments arguments) {
   if (arguments.is_offline && (arguments.is_writable || arguments.mount.buffers_writes)) {
     return make_error(ErrorCode::invalid_argument,
                       "--offline is read-only, so it excludes --writable and --writeback");
+  }
+  if (arguments.subdirectory) {
+    arguments.mount.subdirectory = QFS_TRY(parse_cluster_operand(*arguments.subdirectory));
   }
   std::error_code ignored_error;  // It leaves an empty path, whose use is then reported.
   arguments.config_path = std::filesystem::absolute(arguments.config_path, ignored_error);

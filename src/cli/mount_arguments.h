@@ -13,6 +13,7 @@ namespace quorumfs::cli {
 struct MountArguments {
   std::string config_path;
   std::string node_name;
+  std::optional<std::string> subdirectory;
   std::string disk_cache_directory;  // These two override the configuration, unless they are empty.
   std::string disk_cache_size;
   bool is_writable = false;

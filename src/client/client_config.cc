@@ -45,6 +45,10 @@ Result<ClientConfig> load_client_config(const std::string& path) {
   // An unreadable credential is reported by whoever connects with it.
   if (const auto credential = load_credential(config.credential_directory)) {
     options.cluster_id = compute_checksum(credential->authority_certificate);
+    const Result<CertificateInfo> certificate = inspect_credential(*credential);
+    if (certificate && certificate->identity.confinement) {
+      config.confined_path = certificate->identity.confinement->path;
+    }
   }
   return config;
 }

@@ -13,6 +13,7 @@ constexpr uint64_t kMinDiskCacheSize = 16 * kMiB;
 struct ClientConfig {
   ClientOptions options;
   std::string credential_directory;  // Absolute.
+  std::string confined_path;         // The directory to which the credential is confined, or empty.
   std::string disk_cache_directory;  // Absolute, or empty. Only a mount uses it.
   uint64_t disk_cache_size = 20 * kGiB;
 };

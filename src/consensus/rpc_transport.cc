@@ -10,7 +10,7 @@ RpcTransport::RpcTransport(Runtime& runtime, Network& network, RpcServer& server
       network_(network),
       sharing_(runtime, server, channels_, std::move(receiver)) {
   server.add_request_handler<SubscribeAcknowledgementsRequest>(
-      kAllRoles, std::bind_front(&RpcTransport::handle_subscription, this));
+      kAllCredentials, std::bind_front(&RpcTransport::handle_subscription, this));
 }
 
 bool RpcTransport::send_envelope(const NodeDescriptor& node, const Envelope& envelope) {

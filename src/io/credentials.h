@@ -24,8 +24,8 @@ struct CertificateInfo {
 
 Result<Credential> create_authority(const std::string& cluster_name, Duration validity);
 
-// Certifies the name, role and allows_root of `identity`, with a new key and a random serial
-// number.
+// Certifies the name, role, allows_root and confinement of `identity`, with a new key and a random
+// serial number.
 Result<Credential> issue_credential(const Credential& authority, const PeerIdentity& identity,
                                     Duration validity);
 

@@ -103,6 +103,12 @@ EventLoop::EventLoop(Descriptors descriptors)
       wake_watch_(*this, wake_event_.get(), EPOLLIN | EPOLLET, [](uint32_t) {}),
       workers_("worker", std::clamp<size_t>(get_core_count(), 2, kMaxWorkerCount)) {}
 
+std::string EventLoop::generate_secret() {
+  std::string secret(16, '\0');
+  QFS_ASSERT(getentropy(secret.data(), secret.size()) == 0, "errno={}", errno);
+  return secret;
+}
+
 void EventLoop::run() {
   uptime_ = FileDescriptor(open("/proc/uptime", O_RDONLY | O_CLOEXEC));
   scheduler_statistics_ = FileDescriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));

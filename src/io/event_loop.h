@@ -132,6 +132,7 @@ class EventLoop final : public Runtime {
   MonotonicTime get_time() override;
   WallTime get_wall_time() override;
   Random& get_random() override { return random_; }
+  std::string generate_secret() override;
   double get_utilization() const override { return load_meter_.get_utilization(); }
   std::unique_ptr<StageThread> create_stage_thread(const char* name) override;
   std::suspend_always abort_process(const Error& error) override;

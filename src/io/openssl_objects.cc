@@ -1,5 +1,8 @@
 #include "io/openssl_objects.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
@@ -14,6 +17,9 @@ namespace {
 constexpr std::array<std::string_view, 5> kRoleNames = {"master", "read_node", "admin",
                                                         "read_write", "read_only"};
 constexpr std::string_view kAllowsRootTitle = "allows_root";
+// Precedes the role of a confined credential. A node that would ignore the limits knows no such
+// role.
+constexpr std::string_view kConfinedRolePrefix = "confined_";
 
 OpenSslPointer<BIO> open_memory_input(std::string_view bytes) {
   return OpenSslPointer<BIO>(BIO_new_mem_buf(bytes.data(), static_cast<int>(bytes.size())));
@@ -27,6 +33,22 @@ std::string_view get_subject_field(const X509& certificate, int field_id) {
   const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
           static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+// A path is arbitrary bytes, and a field of the subject is UTF-8.
+std::string encode_confinement(const Confinement& confinement) {
+  return fmt::format("{} {} {}", confinement.first_uid, confinement.last_uid,
+                     absl::Base64Escape(confinement.path));
+}
+
+std::optional<Confinement> decode_confinement(const std::string& text) {
+  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
+  Confinement confinement;
+  const bool is_valid = fields.size() == 3 && absl::SimpleAtoi(fields[0], &confinement.first_uid) &&
+                        absl::SimpleAtoi(fields[1], &confinement.last_uid) &&
+                        absl::Base64Unescape(fields[2], &confinement.path) &&
+                        confinement.path.starts_with('/');
+  return is_valid ? std::optional(confinement) : std::nullopt;
 }
 
 }  // namespace
@@ -70,9 +92,12 @@ bool add_subject_field(X509& certificate, int field_id, std::string_view value) 
 }
 
 bool write_identity(X509& certificate, const PeerIdentity& identity) {
+  const std::string role = fmt::format("{}{}", identity.confinement ? kConfinedRolePrefix : "",
+                                       kRoleNames.at(static_cast<size_t>(identity.role)));
   return add_subject_field(certificate, NID_commonName, identity.name) &&
-         add_subject_field(certificate, NID_organizationalUnitName,
-                           kRoleNames.at(static_cast<size_t>(identity.role))) &&
+         add_subject_field(certificate, NID_organizationalUnitName, role) &&
+         (!identity.confinement || add_subject_field(certificate, NID_description,
+                                                     encode_confinement(*identity.confinement))) &&
          (!identity.allows_root || add_subject_field(certificate, NID_title, kAllowsRootTitle));
 }
 
@@ -80,13 +105,23 @@ Result<PeerIdentity> read_identity(const X509& certificate) {
   PeerIdentity identity{
       .name = std::string(get_subject_field(certificate, NID_commonName)),
       .allows_root = get_subject_field(certificate, NID_title) == kAllowsRootTitle};
-  const auto* role =
-      std::ranges::find(kRoleNames, get_subject_field(certificate, NID_organizationalUnitName));
+  std::string_view role_name = get_subject_field(certificate, NID_organizationalUnitName);
+  const bool is_confined = role_name.starts_with(kConfinedRolePrefix);
+  if (is_confined) role_name.remove_prefix(kConfinedRolePrefix.size());
+  const auto* role = std::ranges::find(kRoleNames, role_name);
   if (role == kRoleNames.end()) {
     return make_error(ErrorCode::unauthorized, "the certificate has no known role: name={}",
                       identity.name);
   }
   identity.role = static_cast<CredentialRole>(role - kRoleNames.begin());
+  if (is_confined) {
+    identity.confinement =
+        decode_confinement(std::string(get_subject_field(certificate, NID_description)));
+    if (!identity.confinement || identity.role < CredentialRole::read_write) {
+      return make_error(ErrorCode::unauthorized, "the certificate has invalid limits: name={}",
+                        identity.name);
+    }
+  }
   if (!ASN1_INTEGER_get_uint64(&identity.serial_number, X509_get0_serialNumber(&certificate))) {
     return take_openssl_error(ErrorCode::unauthorized, "invalid certificate serial number");
   }

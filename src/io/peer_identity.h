@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
+#include "base/confinement.h"
 #include "base/ids.h"
 
 namespace quorumfs {
@@ -19,7 +21,8 @@ struct PeerIdentity {
   std::string host;  // The remote IP address, for display only.
   // Set by RpcServer, which never reuses one. The key for state that outlives a connection.
   uint64_t connection_number = 0;
-  uint32_t wire_version = 0;  // The newest that the peer knows. Set by RpcServer.
+  uint32_t wire_version = 0;               // The newest that the peer knows. Set by RpcServer.
+  std::optional<Confinement> confinement;  // Only with the roles read_write and read_only.
 };
 
 // What the sender of a frame says about itself, beyond its certificate.

@@ -60,6 +60,9 @@ class Runtime {
 
   virtual Random& get_random() = 0;
 
+  // Returns a key that no output of get_random reveals.
+  virtual std::string generate_secret() = 0;
+
   // The fraction of the last 200 ms or so in which the loop was not waiting for events.
   virtual double get_utilization() const { return 0; }
 

@@ -174,9 +174,10 @@ class TlsNetwork final : public Network {
     TlsIdentity identity = QFS_CO_TRY(create_identity(credential));
     const PeerIdentity& subject = identity.certificate.identity;
     const PeerIdentity& current_subject = identity_.certificate.identity;
-    if (subject.name != current_subject.name || subject.role != current_subject.role) {
+    if (subject.name != current_subject.name || subject.role != current_subject.role ||
+        subject.confinement != current_subject.confinement) {
       co_return make_error(ErrorCode::unauthorized,
-                           "the new certificate has another name or role: name={}",
+                           "the new certificate has another name or role, or other limits: name={}",
                            escape_bytes(subject.name));
     }
     QFS_LOG(info, "loaded a new credential: serial_number={:016x} expiry_time={}",

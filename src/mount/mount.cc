@@ -7,6 +7,9 @@
 
 #include "base/huge_page_pool.h"
 #include "base/print.h"
+#include "base/text.h"
+#include "client/path_resolver.h"
+#include "client/session/directory_watcher.h"
 #include "client/staging/staging_client.h"
 #include "io/termination_signal.h"
 #include "mount/fuse/fuse_session.h"
@@ -28,11 +31,26 @@ Result<std::string> resolve_mount_point(const std::string& mount_point) {
   return make_system_error(error ? error.value() : ENOTDIR, "cannot mount on " + mount_point);
 }
 
-Task<Result<Node>> find_root(client::Client& client, const std::string& snapshot_name) {
+Task<Result<Node>> find_subdirectory(client::Client& client, const std::string& path,
+                                     Txid view_txid) {
+  const auto resolved = co_await client::resolve_existing_path(
+      client::make_path_context(client, {}, view_txid), path + "/", client::FinalLink::follow);
+  if (!resolved) {
+    co_return make_error(resolved.error().code, "cannot mount {}: {}", escape_bytes(path),
+                         resolved.error());
+  }
+  const Node root{resolved->attributes->inode, resolved->view_txid};
+  co_return root.is_live() ? root : make_node(root, *resolved->attributes);
+}
+
+Task<Result<Node>> find_root(client::Client& client, const MountOptions& options) {
   QFS_CO_TRY(co_await client.connect());
   Node root{kRootInode};
-  if (!snapshot_name.empty()) {
-    root.view_txid = QFS_CO_TRY(co_await find_snapshot(client, snapshot_name));
+  if (!options.snapshot_name.empty()) {
+    root.view_txid = QFS_CO_TRY(co_await find_snapshot(client, options.snapshot_name));
+  }
+  if (!options.subdirectory.empty()) {
+    co_return co_await find_subdirectory(client, options.subdirectory, root.view_txid);
   }
   const Attributes attributes =
       QFS_CO_TRY(co_await client.query({}, query::GetAttributes{}, root.view_txid));
@@ -41,7 +59,7 @@ Task<Result<Node>> find_root(client::Client& client, const std::string& snapshot
 
 Task<Result<Node>> wait_for_root(client::Client& client, const MountOptions& options) {
   while (true) {
-    Result<Node> root = co_await find_root(client, options.snapshot_name);
+    Result<Node> root = co_await find_root(client, options);
     const bool is_down = root.has_error(ErrorCode::timeout) || root.has_error(ErrorCode::no_quorum);
     if (!is_down || !options.waits_for_cluster) co_return root;
     // The log of a background mount is syslog, where the waiting user would not look.
@@ -88,6 +106,9 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   enable_huge_page_buffers();
   if (const Node& root = resources.state->root; root.is_in_snapshot())
     client.cache_snapshot(root.view_txid);
+  const InodeId root_inode =
+      resources.state->root.is_live() ? resources.state->root.inode : kRootInode;
+  client.get_directory_watcher().set_root(root_inode);
   TerminationSignal signal(loop);
   SupervisorLink supervisor(loop, resources, options.logs_to_stderr);
   std::optional<RequestRejecter> rejecter;  // Outlives every thread that uses the mount.
@@ -96,10 +117,10 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   SharedRestartState restart_state(*resources.state);
   const bool has_old_readers = !restart_state.list_grants().empty();
   FuseKernel kernel(loop, resources.device.get(), resources.state->device_number,
-                    options.mount_point);
+                    options.mount_point, root_inode);
   CacheOwner cache(client, kernel, fence, restart_state);
   FuseMetadataKernel metadata_kernel(loop, resources.device.get(),
-                                     resources.state->init_request.bytes);
+                                     resources.state->init_request.bytes, root_inode);
   std::optional<MetadataGrants> grants;
   // A change would use a cached name without a request, and so act on the view's file.
   if (client::InodeHolder::is_supported(client) && !client.is_writable() &&
@@ -115,7 +136,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                               restart_state.get_generation() > 0);
   MoveBarriers moves(loop, metadata_kernel);
   PathWalker walker(loop, resources.device.get(), resources.state->device_number,
-                    options.mount_point);
+                    options.mount_point, root_inode);
   MountState state{loop,
                    client,
                    cache,

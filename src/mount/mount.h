@@ -13,6 +13,7 @@ struct MountOptions {
   std::string mount_point;
   std::string source_name = "quorumfs";  // The first column of /proc/mounts.
   std::string snapshot_name;             // Mounts this snapshot instead of the live tree.
+  std::string subdirectory;  // The path in the volume of the mount's root, unless it is empty.
   // A mount by root always has allow_other, because the servers check each caller's permissions.
   MountFlags flags;
   bool is_hard = false;  // Calls wait for a quorum instead of failing after the client's timeout.

@@ -18,7 +18,7 @@ class LeaseCheckService {
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:
-  Task<Result<LeaseCheck>> handle_request(SessionId session);
+  Task<Result<LeaseCheck>> handle_request(SessionId session, std::optional<uint64_t> owner);
 
   const std::function<Task<Status>()> pass_barrier_;
   const OpenSource open_source_;

@@ -189,11 +189,12 @@ Task<Status> Master::open_and_serve() {
   upgrades_.emplace(runtime_, server_, *log_, executions_.get_volume().semantics_version);
   add_membership_handlers(runtime_, server_, *log_, options_.nodes);
   server_.add_request_handler<GetStatusRequest>(
-      kAllRoles, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
+      kAllCredentials, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
         co_return get_status();
       });
   server_.add_request_handler<GetNodeLatencyRequest>(
-      kAllRoles, [this](const PeerIdentity&, GetNodeLatencyRequest) -> Task<Result<Duration>> {
+      kAllCredentials,
+      [this](const PeerIdentity&, GetNodeLatencyRequest) -> Task<Result<Duration>> {
         if (!is_live()) co_return make_error(ErrorCode::unavailable, "the master does not serve");
         co_return std::max(mutations_->get_commit_latency(), log_->get_status().peer_round_trip);
       });
@@ -445,7 +446,8 @@ Task<Status> Master::open_full_copy() {
 Task<Status> Master::open_log() {
   std::vector<NodeDescriptor> seeds = options_.nodes;
   std::erase_if(seeds, [](const NodeDescriptor& node) { return node.role != NodeRole::master; });
-  const fs::Command select_version{.body = fs::RaiseSemanticsVersion{fs::kMaxSemanticsVersion}};
+  const fs::Command select_version{
+      .body = fs::RaiseSemanticsVersion{fs::kMaxSemanticsVersion, runtime_.generate_secret()}};
   log_ = QFS_CO_TRY(co_await consensus::open_replicated_log(
       {runtime_, environment_.network, server_, environment_.log_disk, environment_.runtime_counter,
        *this},

@@ -36,7 +36,7 @@ std::vector<NodeDescriptor> list_nodes(const consensus::Membership& membership,
 void add_membership_handlers(Runtime& runtime, RpcServer& server, consensus::ReplicatedLog& log,
                              std::vector<NodeDescriptor> configured_nodes) {
   server.add_request_handler<GetTopologyRequest>(
-      kAllRoles,
+      kAllCredentials,
       [&log, nodes = std::move(configured_nodes)](
           const PeerIdentity&, GetTopologyRequest) -> Task<Result<std::vector<NodeDescriptor>>> {
         co_return list_nodes(log.get_membership(), nodes);

@@ -4,6 +4,7 @@
 
 #include "chunk/chunk_codec.h"
 #include "fs/operations/mutation_checks.h"
+#include "node/extent_service.h"
 #include "protocol/permissions.h"
 
 namespace quorumfs::node {
@@ -25,12 +26,14 @@ bool is_urgent(const Operation& operation) {
          std::holds_alternative<operation::ConfirmContents>(operation);
 }
 
-void visit_callers(MutateRequest& request, absl::FunctionRef<void(Caller&)> visitor) {
-  visitor(request.caller);
+void limit_callers(const PeerIdentity& peer, MutateRequest& request) {
+  apply_credential(peer, request.caller);
   auto* batch = std::get_if<operation::Batch>(&request.operation);
   if (batch == nullptr) return;
   for (operation::BatchStep& step : batch->steps) {
-    if (step.caller) visitor(*step.caller);
+    if (!step.caller) continue;
+    apply_credential(peer, *step.caller);
+    step.caller->confinement.reset();  // It inherits that, since its copies could not fit an entry.
   }
 }
 
@@ -72,9 +75,9 @@ MutationService::MutationService(Runtime& runtime, RpcServer& server, consensus:
       large_writes_(runtime, chunks, matcher, volume),
       next_tag_(runtime.get_random()()) {
   server.add_request_handler<MutateRequest>(
-      kAllRoles, std::bind_front(&MutationService::handle_request, this));
+      kAllCredentials, std::bind_front(&MutationService::handle_request, this));
   server.add_request_handler<StageChunkRequest>(
-      kAllRoles, std::bind_front(&MutationService::stage_chunk, this));
+      kAllCredentials, std::bind_front(&MutationService::stage_chunk, this));
   tasks_.spawn(forward_loss_notifications());
 }
 
@@ -168,12 +171,16 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
                          "exclusive leases need `quorumfs upgrade finalize`");
   }
   if (!is_urgent(request.operation)) QFS_CO_TRY(admission_.check_capacity(peer, data_size));
-  if (!peer.allows_root) visit_callers(request, squash_root);
+  limit_callers(peer, request);
 
   AdmissionQueue::Ticket ticket(admission_, peer, data_size);
   if (is_urgent(request.operation)) ticket.skip_queue();
   co_await ticket;
   QFS_CO_TRY(co_await revocations_.check_peer(peer));
+  // A master of an older release could not decode the command.
+  if (peer.confinement && volume_.semantics_version < fs::kConfinementSemanticsVersion) {
+    co_return make_unfinalized_error(peer);
+  }
   if (ticket.is_congested()) request.subscriber = {};  // Only the reply reports congestion.
   Result<MutationResult> result = co_await commit_request(peer, request, large_chunk, responder);
   if (result) result->is_congested |= ticket.is_congested();
@@ -187,7 +194,7 @@ Task<Result<MutationResult>> MutationService::commit_request(const PeerIdentity&
   Submission submission{
       .command = {.body = fs::ClientMutation{.id = request.id,
                                              .caller = std::move(request.caller),
-                                             .owner = fs::compute_owner(peer.name),
+                                             .owner = fs::compute_owner(peer),
                                              .operation = std::move(request.operation),
                                              .preconditions = std::move(request.preconditions)}},
       .deadline = runtime_.get_time() + kRequestTimeout,
@@ -266,7 +273,7 @@ Task<Result<uint64_t>> MutationService::stage_chunk(const PeerIdentity& peer,
   const LargeChunk data = chunks_.receive_chunk(peer, std::move(request.encoded_chunk));
   QFS_CO_TRY(fs::authorize_operation(peer.role, operation::Write{}));
   QFS_CO_TRY(fs::validate_caller(request.caller));
-  if (!peer.allows_root) squash_root(request.caller);
+  apply_credential(peer, request.caller);
   if (data->get_size() <= kMaxEmbeddedChunkSize) {
     co_return make_error(ErrorCode::invalid_argument, "the chunk is too small to stage: size={}",
                          data->get_size());
@@ -278,7 +285,7 @@ Task<Result<uint64_t>> MutationService::stage_chunk(const PeerIdentity& peer,
   QFS_CO_TRY(check_quorum(log_));
   QFS_CO_TRY(volume_.check_space(data->get_size()));
   const replication::WriteOrigin origin{{std::move(request.caller), request.file, request.offset},
-                                        fs::compute_owner(peer.name)};
+                                        fs::compute_owner(peer)};
   StoredWrite write =
       QFS_CO_TRY(co_await large_writes_.store_write(peer, data, origin, /*may_match=*/true));
   written_bytes_ += data->get_size();

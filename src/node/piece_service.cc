@@ -39,9 +39,9 @@ PieceService::PieceService(Runtime& runtime, RpcServer& server, replication::Chu
       chunks_(chunks),
       run_query_(std::move(run_query)),
       memory_(kMaxInputMemory) {
-  server.add_request_handler<HashPiecesRequest>(kAllRoles,
+  server.add_request_handler<HashPiecesRequest>(kAllCredentials,
                                                 std::bind_front(&PieceService::hash_pieces, this));
-  server.add_request_handler<ReadRangesRequest>(kAllRoles,
+  server.add_request_handler<ReadRangesRequest>(kAllCredentials,
                                                 std::bind_front(&PieceService::read_ranges, this));
 }
 

@@ -8,10 +8,15 @@
 namespace quorumfs::node {
 namespace {
 
-// A slice holds whole blocks, so many tiny extents would make a response far larger than the read.
-constexpr size_t kMaxAttachedSliceCount = 16;
-
 Status authorize_query(const PeerIdentity& peer, const QueryRequest& request) {
+  if (std::holds_alternative<query::GetSealKey>(request.query)) {
+    return make_error(ErrorCode::unauthorized, "the seal key does not leave a node");
+  }
+  if (request.caller.confinement && !fs::is_confined_query(request.query)) {
+    return make_error(ErrorCode::unauthorized,
+                      "a confined credential cannot examine the whole volume: credential={}",
+                      peer.name);
+  }
   if (!is_admin_query(request.query)) return {};
   if (kNodeAndAdminRoles.contains(peer.role) && request.caller.uid == 0) return {};
   return make_error(ErrorCode::unauthorized,
@@ -30,6 +35,7 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
     : runtime_(runtime),
       executor_(executor),
       chunks_(chunks),
+      extents_(runtime, server, executor, chunks),
       wait_until_readable_([&identity = server.get_network().get_process_identity(),
                             wait = std::move(wait_until_readable)](const QueryRequest& request) {
         const bool is_new_client = request.minimum_txid == 0 && !request.is_offline;
@@ -39,15 +45,15 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
       subscriptions_(runtime, server, executor, feed, wait_until_readable_),
       pieces_(runtime, server, chunks,
               [this](const PeerIdentity& peer, QueryRequest request) {
-                return handle_request(peer, std::move(request), /*needs_barrier=*/false);
+                return handle_request(peer, std::move(request), QueryKind::internal);
               }),
       load_sampler_(runtime, server) {
   server.add_request_handler<QueryRequest>(
-      kAllRoles, [this](const PeerIdentity& peer, QueryRequest request) {
-        return handle_request(peer, std::move(request), /*needs_barrier=*/false);
+      kAllCredentials, [this](const PeerIdentity& peer, QueryRequest request) {
+        return handle_request(peer, std::move(request), QueryKind::ordinary);
       });
   server.add_request_handler<GetReadLoadRequest>(
-      kAllRoles, [this](const PeerIdentity&, GetReadLoadRequest) -> Task<Result<ReadLoad>> {
+      kAllCredentials, [this](const PeerIdentity&, GetReadLoadRequest) -> Task<Result<ReadLoad>> {
         if (!has_caught_up_) co_return make_error(ErrorCode::unavailable, "node has not caught up");
         co_return ReadLoad{clients_.count_clients(runtime_.get_time())};
       });
@@ -59,8 +65,8 @@ void QueryService::serve_strict_queries(RpcServer& server,
                                         std::function<Task<Status>()> pass_barrier) {
   pass_barrier_ = std::move(pass_barrier);
   server.add_request_handler<StrictQueryRequest>(
-      kAllRoles, [this](const PeerIdentity& peer, StrictQueryRequest strict) {
-        return handle_request(peer, std::move(strict.request), /*needs_barrier=*/true);
+      kAllCredentials, [this](const PeerIdentity& peer, StrictQueryRequest strict) {
+        return handle_request(peer, std::move(strict.request), QueryKind::strict);
       });
 }
 
@@ -102,13 +108,13 @@ void QueryService::append_metrics(std::vector<Metric>& metrics) const {
 }
 
 Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& peer,
-                                                         QueryRequest request, bool needs_barrier) {
+                                                         QueryRequest request, QueryKind kind) {
   const MonotonicTime start_time = runtime_.get_time();
   metrics_.record_arrival(request.query);
   clients_.record_request(peer, start_time);
   load_sampler_.record_query(peer, request);
   const uint64_t fork_count = fork_count_;
-  Result<QueryResponse> response = co_await answer_request(peer, request, needs_barrier);
+  Result<QueryResponse> response = co_await answer_request(peer, request, kind);
   if (fork_count_ != fork_count) {
     response = make_error(ErrorCode::unavailable, "a fork was detected during the query");
   }
@@ -118,72 +124,31 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
 }
 
 Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& peer,
-                                                         QueryRequest& request,
-                                                         bool needs_barrier) {
+                                                         QueryRequest& request, QueryKind kind) {
   QFS_CO_TRY(admission_.check_capacity(peer));
   AdmissionQueue::Ticket ticket(admission_, peer);
   co_await ticket;
   // A node forwards a request to which it has already applied the client's credential.
   if (!kNodeRoles.contains(peer.role)) {
-    if (!peer.allows_root) squash_root(request.caller);
-    request.claim.owner = fs::compute_owner(peer.name);
+    apply_credential(peer, request.caller);
+    request.claim.owner = fs::compute_owner(peer);
   }
   QFS_CO_TRY(authorize_query(peer, request));
-  if (needs_barrier) QFS_CO_TRY(co_await pass_barrier_());
+  if (kind == QueryKind::strict) QFS_CO_TRY(co_await pass_barrier_());
   QFS_CO_TRY(co_await wait_until_readable_(request));
   has_caught_up_ |= !request.is_offline;
   QFS_CO_TRY(co_await revocations_.check_peer(peer));
+  if (peer.confinement) QFS_CO_TRY(co_await extents_.check_confinement_support(peer));
   Result<QueryResponse> response = co_await executor_.run_query(request);
 
-  const auto* read = std::get_if<query::ReadFile>(&request.query);
-  if (read != nullptr && read->max_attached_size > 0 && response && response->answer) {
-    auto* contents = std::get_if<FileContents>(&*response->answer);
-    if (contents != nullptr) co_await attach_slices(*read, *contents);
-  }
-  // A cache that has forwarded the query attaches the slices itself.
-  if (response && !kNodeRoles.contains(peer.role)) {
-    auto* inodes =
-        response->answer ? std::get_if<std::vector<FetchedInode>>(&*response->answer) : nullptr;
-    if (inodes == nullptr) inodes = &response->inodes;
-    if (!inodes->empty()) co_await attach_slices(*inodes);
-  }
   if (response) {
+    if (kind != QueryKind::internal && has_extents(*response)) {
+      QFS_CO_TRY(co_await extents_.prepare_extents(peer, request.query, *response));
+    }
     response->is_congested = ticket.is_congested();
     response->is_root_allowed = !request.caller.is_squashed;
   }
   co_return response;
-}
-
-Task<> QueryService::attach_slices(const query::ReadFile& read, FileContents& contents) {
-  const uint64_t max_size = std::min<uint64_t>(read.max_attached_size, kMaxAttachedFileSize);
-  std::vector<Task<Status>> reads;
-  for (FileExtent& extent : contents.extents) {
-    if (!extent.inline_data.empty()) continue;
-    const uint64_t size = extent.file_offset + extent.range.size - read.offset;
-    if (size > max_size || reads.size() == kMaxAttachedSliceCount) break;
-    reads.push_back(attach_slice(extent));
-  }
-  // The client fetches a slice that is not attached, and sees any error then.
-  if (reads.size() == 1) std::ignore = co_await reads.front();
-  if (reads.size() > 1) std::ignore = co_await run_concurrently(std::move(reads));
-}
-
-Task<> QueryService::attach_slices(std::vector<FetchedInode>& inodes) {
-  std::vector<Task<Status>> reads;
-  for (FetchedInode& file : inodes) {
-    if (file.extents_end != file.attributes.size || file.extents_end > kMaxAttachedFileSize) {
-      continue;
-    }
-    for (FileExtent& extent : file.extents) {
-      if (extent.inline_data.empty()) reads.push_back(attach_slice(extent));
-    }
-  }
-  if (!reads.empty()) std::ignore = co_await run_concurrently(std::move(reads));
-}
-
-Task<Status> QueryService::attach_slice(FileExtent& extent) {
-  extent.slice = QFS_CO_TRY(co_await chunks_.read_slice(extent.range));
-  co_return {};
 }
 
 }  // namespace quorumfs::node

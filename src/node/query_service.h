@@ -2,12 +2,12 @@
 
 #include "node/admission_queue.h"
 #include "node/client_counter.h"
+#include "node/extent_service.h"
 #include "node/load_sampler.h"
 #include "node/piece_service.h"
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
 #include "node/subscription_service.h"
-#include "replication/chunks/chunk_service.h"
 #include "replication/feed/change_feed.h"
 
 namespace quorumfs::node {
@@ -34,20 +34,24 @@ class QueryService {
   void record_fork() { ++fork_count_; }
 
  private:
+  enum class QueryKind : uint8_t {
+    ordinary,
+    strict,    // Needs a barrier.
+    internal,  // A ReadFile whose extents stay on this node, so they are not sealed.
+  };
+
   Task<Status> confirm_catch_up();
   Task<> wait_until_caught_up();
   Task<Status> check_recipient(const PeerIdentity& peer, bool is_offline);
   Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request,
-                                             bool needs_barrier);
+                                             QueryKind kind);
   Task<Result<QueryResponse>> answer_request(const PeerIdentity& peer, QueryRequest& request,
-                                             bool needs_barrier);
-  Task<> attach_slices(const query::ReadFile& read, FileContents& contents);
-  Task<> attach_slices(std::vector<FetchedInode>& inodes);
-  Task<Status> attach_slice(FileExtent& extent);
+                                             QueryKind kind);
 
   Runtime& runtime_;
   QueryExecutor& executor_;
   replication::ChunkService& chunks_;
+  ExtentService extents_;
   const WaitUntilReadable wait_until_readable_;
   std::function<Task<Status>()> pass_barrier_;
   ClientCounter clients_;

@@ -68,16 +68,17 @@ NodeStatus ReadNode::get_status() {
 
 Status ReadNode::start_serving() {
   server_.add_request_handler<GetStatusRequest>(
-      kAllRoles, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
+      kAllCredentials, [this](const PeerIdentity&, GetStatusRequest) -> Task<Result<NodeStatus>> {
         co_return get_status();
       });
   server_.add_request_handler<GetTopologyRequest>(
-      kAllRoles,
+      kAllCredentials,
       [this](const PeerIdentity&, GetTopologyRequest) -> Task<Result<std::vector<NodeDescriptor>>> {
         co_return topology_;
       });
   server_.add_request_handler<GetNodeLatencyRequest>(
-      kAllRoles, [this](const PeerIdentity&, GetNodeLatencyRequest) { return report_latency(); });
+      kAllCredentials,
+      [this](const PeerIdentity&, GetNodeLatencyRequest) { return report_latency(); });
   tasks_.spawn(follow_upstream());
   tasks_.spawn(refresh_topology());
   return server_.listen(options_.listen_address);

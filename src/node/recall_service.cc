@@ -17,8 +17,8 @@ constexpr Duration kMaxWait = 60s;
 RecallService::RecallService(Runtime& runtime, RpcServer& server, btree::Tree& tree)
     : runtime_(runtime), tree_(tree) {
   server.add_request_handler<WaitForRecallsRequest>(
-      kAllRoles, [this](const PeerIdentity& peer, WaitForRecallsRequest request) {
-        return handle_request(request, fs::compute_owner(peer.name));
+      kAllCredentials, [this](const PeerIdentity& peer, WaitForRecallsRequest request) {
+        return handle_request(request, fs::compute_owner(peer));
       });
 }
 

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "node/watch_filter.h"
+
 namespace quorumfs::node {
 namespace {
 
@@ -21,7 +23,7 @@ SubscriptionService::SubscriptionService(Runtime& runtime, RpcServer& server,
       feed_(feed),
       wait_until_readable_(std::move(wait_until_readable)) {
   server.add_data_handler<UpdateSubscriptionRequest>(
-      kAllRoles, std::bind_front(&SubscriptionService::handle_request, this));
+      kAllCredentials, std::bind_front(&SubscriptionService::handle_request, this));
 }
 
 void SubscriptionService::grant_windows(RpcServer& server, WindowService::Options options) {
@@ -44,6 +46,11 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
 
   const QueryRequest readiness{.minimum_txid = request.minimum_txid, .is_lagging = true};
   QFS_CO_TRY(co_await wait_until_readable_(readiness));
+  std::optional<WatchFilter> filter;
+  if (peer.confinement) {
+    QFS_CO_TRY(co_await filter.emplace(executor_, peer).filter_watches(request.added));
+    for (const Watch& watch : request.added) subscription->hidden_inodes.erase(watch.inode);
+  }
   if (!request.added.empty()) QFS_CO_TRY(co_await add_watches(*subscription, request.added));
 
   if (request.timeout > 0s && !has_news(subscriber) && !subscription->is_dropped() &&
@@ -65,7 +72,7 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   QFS_CO_TRY(check_limits(*subscription, 0));
   ++update_count_;
   update.txid = txid_;
-  update.changes = subscriber.list_changes(peer.allows_root);
+  update.changes = subscriber.list_changes(peer);
   if (windows_) {
     for (const Watch& watch : request.added) windows_->add_watch(subscriber, watch.inode);
     if (grants_window) {
@@ -76,6 +83,11 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   }
   if (request.lists_all_changes) {
     update.changed_inodes = history_.list_changed_inodes(request.acknowledged_txid);
+  }
+  if (filter) {
+    for (const InodeId inode : QFS_CO_TRY(co_await filter->filter_update(update))) {
+      subscription->hidden_inodes.try_emplace(inode, update.txid);
+    }
   }
   co_return update;
 }
@@ -105,6 +117,11 @@ Result<std::shared_ptr<SubscriptionService::Subscription>> SubscriptionService::
   subscription.subscriber.acknowledge_changes(request.acknowledged_txid);
   if (windows_) windows_->record_request(subscription.subscriber, request);
   for (const InodeId inode : request.removed) index_.remove_watch(subscription.subscriber, inode);
+  absl::erase_if(subscription.hidden_inodes, [&](const auto& hidden) {
+    const auto& [inode, txid] = hidden;
+    if (txid <= request.acknowledged_txid) index_.remove_watch(subscription.subscriber, inode);
+    return txid <= request.acknowledged_txid;
+  });
   return entry->second;
 }
 

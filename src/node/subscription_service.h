@@ -35,6 +35,8 @@ class SubscriptionService {
     uint64_t sequence = 0;  // Of the last request.
     MonotonicTime request_time;
     Subscriber subscriber;
+    // Reported as absent by a WatchFilter. Each watch ends when that txid is acknowledged.
+    absl::btree_map<InodeId, Txid> hidden_inodes;
   };
 
   Task<Result<SubscriptionUpdate>> handle_request(const PeerIdentity& peer,

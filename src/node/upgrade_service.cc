@@ -23,7 +23,10 @@ Task<Result<EmptyResponse>> UpgradeService::finalize_upgrade(FinalizeUpgradeRequ
   QFS_CO_TRY(fs::check_semantics_version(request.semantics_version));
   const MonotonicTime deadline = runtime_.get_time() + kFinalizeTimeout;
   QFS_CO_TRY(co_await log_.assign_volume_id(deadline));
-  const fs::Command raise{.body = fs::RaiseSemanticsVersion{request.semantics_version}};
+  const bool needs_key = request.semantics_version >= fs::kConfinementSemanticsVersion;
+  const fs::Command raise{
+      .body = fs::RaiseSemanticsVersion{request.semantics_version,
+                                        needs_key ? runtime_.generate_secret() : ""}};
   while (semantics_version_ < request.semantics_version) {
     if (runtime_.get_time() >= deadline) {
       co_return make_error(ErrorCode::timeout, "the upgrade has not committed yet: version={}",

@@ -28,19 +28,20 @@ RecordSpan find_inode_records(const btree::ChangeSet& change_set, InodeId inode)
 }
 
 // It disregards what an ACL grants.
-bool may_list(const Attributes& directory, bool allows_root) {
-  return allows_root || (get_squashed_access(directory.get_permissions(), {}) & R_OK) != 0;
+bool may_list(const Attributes& directory, const PeerIdentity& peer) {
+  return peer.allows_root ||
+         (get_squashed_access(directory.get_permissions(), {}, peer.confinement) & R_OK) != 0;
 }
 
 }  // namespace
 
-std::vector<InodeChange> Subscriber::list_changes(bool allows_root) const {
+std::vector<InodeChange> Subscriber::list_changes(const PeerIdentity& peer) const {
   std::vector<InodeChange> changes;
   changes.reserve(changes_.size());
   for (const auto& [inode, change] : changes_) {
     InodeChange& listed = changes.emplace_back(inode, change.attributes);
     if (!change.attributes || !S_ISDIR(change.attributes->mode) || change.gap_txid != 0 ||
-        !may_list(*change.attributes, allows_root)) {
+        !may_list(*change.attributes, peer)) {
       continue;
     }
     EntryChanges& entries = listed.changed_entries.emplace(change.parent);

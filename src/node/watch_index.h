@@ -10,6 +10,7 @@
 #include "base/notifier.h"
 #include "base/sharded_map.h"
 #include "btree/record.h"
+#include "io/peer_identity.h"
 #include "protocol/subscription_messages.h"
 
 namespace quorumfs::node {
@@ -22,7 +23,7 @@ class Subscriber {
   size_t get_change_count() const { return changes_.size(); }
 
   // Omits the entries of the directories that the subscriber's credential may not list.
-  std::vector<InodeChange> list_changes(bool allows_root) const;
+  std::vector<InodeChange> list_changes(const PeerIdentity& peer) const;
 
   // Forgets the changes up to `txid`.
   void acknowledge_changes(Txid txid);

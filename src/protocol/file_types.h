@@ -10,6 +10,7 @@
 
 #include "base/buffer.h"
 #include "base/checksum.h"
+#include "base/confinement.h"
 #include "base/ids.h"
 #include "base/units.h"
 
@@ -76,6 +77,10 @@ struct Caller {
   // The caller's kernel has permitted the request, but does not reveal its groups and capabilities.
   // It counts as having all of those that its credential may assert.
   bool is_checked_by_host = false;
+  std::optional<Confinement> confinement;  // Set by servers to that of the credential.
+
+  // True if the credential may not read every file.
+  bool is_restricted() const { return is_squashed || confinement.has_value(); }
 };
 
 // What decides the access to a file.
@@ -148,12 +153,28 @@ struct ChunkReference {
   bool operator==(const ChunkReference&) const = default;
 };
 
+// Entitles a client to the decoded bytes of one chunk in [begin, end). See chunk/range_seal.h.
+struct RangeSeal {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  uint64_t token = 0;
+
+  bool operator==(const RangeSeal&) const = default;
+};
+
 // A range of the decoded bytes of a chunk.
 struct ChunkRange {
+  static constexpr size_t kMinFieldCount = 3;
+
   ChunkReference chunk;
   uint32_t offset = 0;
   uint32_t size = 0;
+  RangeSeal seal;  // Only in the answers to a restricted Caller, and never stored.
 
+  bool is_sealed() const { return seal.end != 0; }
+  ChunkRange with_bounds(uint32_t new_offset, uint32_t new_size) const {
+    return {chunk, new_offset, new_size, seal};
+  }
   bool operator==(const ChunkRange&) const = default;
 };
 

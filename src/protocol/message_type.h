@@ -9,7 +9,7 @@ namespace quorumfs {
 //
 //    1-19  protocol/client_messages.h      40-59  consensus       80-99  tree replication
 //   20-39  protocol/admin_messages.h       60-79  chunk replication    100-119  node
-//     120  protocol/progress_message.h
+//     120  protocol/progress_message.h     130-139  protocol/sealed_range_messages.h
 enum class MessageType : uint16_t {};
 
 // The response of a request that returns no data.

@@ -91,6 +91,13 @@ void squash_root(Caller& caller) {
   caller.capabilities.reset();
 }
 
+void apply_credential(const PeerIdentity& peer, Caller& caller) {
+  caller.confinement = peer.confinement;
+  const bool has_uid_range = peer.confinement && peer.confinement->has_uid_range();
+  if (has_uid_range && !peer.confinement->contains_uid(caller.uid)) caller.uid = 0;
+  if (has_uid_range || !peer.allows_root) squash_root(caller);
+}
+
 bool has_global_capability(const Caller& caller, Capability capability) {
   return has_in_namespace(caller, capability) &&
          !(caller.capabilities && caller.capabilities->is_in_user_namespace());
@@ -144,12 +151,17 @@ bool is_searchable_by_all(const Permissions& directory) {
   return (directory.mode & kExecuteBits) == kExecuteBits && !directory.has_acl;
 }
 
-uint32_t get_squashed_access(const Permissions& file, const Acl& acl) {
-  if (file.uid != 0) return kAllAccess;  // Its owner can change the mode.
+uint32_t get_squashed_access(const Permissions& file, const Acl& acl,
+                             const std::optional<Confinement>& confinement) {
+  const auto may_assert_uid = [&](uint32_t uid) {
+    return uid != 0 && (!confinement || confinement->contains_uid(uid) || uid == kNobodyId);
+  };
+  if (may_assert_uid(file.uid)) return kAllAccess;  // Its owner can change the mode.
   uint32_t group_access = file.gid != 0 && !file.has_acl ? kAllAccess : 0;
   for (const AclEntry& entry : acl) {
-    const bool is_named = entry.tag == AclTag::named_user || entry.tag == AclTag::named_group;
-    if (is_named ? entry.id != 0 : entry.tag == AclTag::owning_group && file.gid != 0) {
+    if ((entry.tag == AclTag::named_user && may_assert_uid(entry.id)) ||
+        (entry.tag == AclTag::named_group && entry.id != 0) ||
+        (entry.tag == AclTag::owning_group && file.gid != 0)) {
       group_access |= entry.access_mask;
     }
   }

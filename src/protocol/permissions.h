@@ -4,6 +4,7 @@
 
 #include <unistd.h>
 
+#include "io/peer_identity.h"
 #include "protocol/acl.h"
 #include "protocol/file_types.h"
 #include "protocol/operations.h"
@@ -13,6 +14,10 @@ namespace quorumfs {
 // Maps uid 0 and gid 0 to nobody and removes all capabilities, as servers do for a credential that
 // does not allow root.
 void squash_root(Caller& caller);
+
+// Limits `caller` to what the credential of `peer` may assert. A uid outside its range becomes
+// nobody. Call it for each Caller that a client sends.
+void apply_credential(const PeerIdentity& peer, Caller& caller);
 
 // Returns true if `caller` has `capability` outside any user namespace.
 bool has_global_capability(const Caller& caller, Capability capability);
@@ -46,6 +51,8 @@ bool is_searchable_by_all(const Permissions& directory);
 
 // Returns the access to `file` that any squashed caller has or can give itself. A client may assert
 // any identity, so this is the limit of a credential that does not allow root.
-uint32_t get_squashed_access(const Permissions& file, const Acl& acl);
+// `confinement` narrows those callers to its range of uids.
+uint32_t get_squashed_access(const Permissions& file, const Acl& acl,
+                             const std::optional<Confinement>& confinement = {});
 
 }  // namespace quorumfs

@@ -306,6 +306,12 @@ struct ListReplacements {
   bool is_revoked = false;  // Selects those that the holders of revoked leases may have missed.
 };
 
+// Returns the key of chunk/range_seal.h, which is empty below semantics version 4. A node sends it
+// only to its own executor.
+struct GetSealKey {
+  using Answer = std::string;
+};
+
 }  // namespace query
 
 using Query =
@@ -316,7 +322,7 @@ using Query =
                  query::ListRevocations, query::ListAttributes, query::ListPositions,
                  query::FetchInodes, query::ListReplacements, query::CountChunkReferences,
                  query::ListSegmentUsers, query::DigestExtents, query::ReadSubtree,
-                 query::GetSpaceUsage, query::ListParents>;
+                 query::GetSpaceUsage, query::ListParents, query::GetSealKey>;
 
 using QueryAnswer =
     std::variant<Attributes, DirectoryPage, FileContents, std::string, uint64_t,

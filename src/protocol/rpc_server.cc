@@ -117,7 +117,7 @@ RpcServer::RpcServer(Runtime& runtime, Network& network) : runtime_(runtime), ne
       kAdminRoles,
       [this](const PeerIdentity&, GetPeerActivityRequest) { return list_peer_activity(); });
   add_request_handler<PingRequest>(
-      kAllRoles, [](const PeerIdentity&, PingRequest) -> Task<Result<EmptyResponse>> {
+      kAllCredentials, [](const PeerIdentity&, PingRequest) -> Task<Result<EmptyResponse>> {
         co_return EmptyResponse{};
       });
 }
@@ -290,7 +290,7 @@ Status RpcServer::dispatch_frame(ServerConnection& connection, const Buffer& fra
                    header.type));
     return {};
   }
-  if (!route->second->roles.contains(connection.peer.role)) {
+  if (!route->second->roles.admits_peer(connection.peer)) {
     connection.send_error(
         header.call_id,
         make_error(

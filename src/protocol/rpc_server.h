@@ -16,6 +16,7 @@
 
 namespace quorumfs {
 
+// It admits no confined credential, unless it says so.
 class RoleSet {
  public:
   constexpr RoleSet(std::initializer_list<CredentialRole> roles) {
@@ -24,9 +25,18 @@ class RoleSet {
   constexpr bool contains(CredentialRole role) const {
     return ((bits_ >> to_underlying(role)) & 1) != 0;
   }
+  constexpr RoleSet with_confined_credentials() const {
+    RoleSet roles = *this;
+    roles.admits_confined_credentials_ = true;
+    return roles;
+  }
+  bool admits_peer(const PeerIdentity& peer) const {
+    return contains(peer.role) && (admits_confined_credentials_ || !peer.confinement);
+  }
 
  private:
   uint32_t bits_ = 0;
+  bool admits_confined_credentials_ = false;
 };
 
 constexpr RoleSet kMasterRoles{CredentialRole::master};
@@ -37,6 +47,8 @@ constexpr RoleSet kNodeAndAdminRoles{CredentialRole::master, CredentialRole::rea
 constexpr RoleSet kAllRoles{CredentialRole::master, CredentialRole::read_node,
                             CredentialRole::admin, CredentialRole::read_write,
                             CredentialRole::read_only};
+// Only for a request that concerns no file, or whose handler enforces PeerIdentity::confinement.
+constexpr RoleSet kAllCredentials = kAllRoles.with_confined_credentials();
 
 // Dispatches the requests of all connections to handlers, after checking the peer's role and stamp.
 // A malformed frame closes its connection. A connection with too many requests in progress or too

@@ -6,6 +6,7 @@
 #include "chunk/arriving_chunk.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/sealed_range_messages.h"
 #include "protocol/small_chunk_messages.h"
 #include "replication/cache/fill_messages.h"
 #include "replication/chunks/chunk_messages.h"
@@ -24,7 +25,8 @@ using AnyRequest = std::variant<
     replication::PinRootRequest, replication::DiffRequest, replication::SplitRangeRequest,
     PingRequest, replication::GetProvenTxidRequest, chunk::ChunkPartMessage,
     replication::FetchRangeRequest, replication::InspectChunksRequest, ReadSmallChunksRequest,
-    StageChunkRequest, replication::GetClientLatencyRequest, replication::VerifyChunkRequest>;
+    StageChunkRequest, replication::GetClientLatencyRequest, replication::VerifyChunkRequest,
+    ReadSealedRangeRequest>;
 
 // In this order they succeed on an empty volume, apart from those that name an inode number.
 inline std::vector<Operation> list_example_operations() {

@@ -104,6 +104,19 @@ TEST_F(MatchingTest, TailsOfLargeWritesAddNoExtents) {
   }
 }
 
+TEST_F(MatchingTest, AConfinedWriterMatchesOnlyInsideItsDirectory) {
+  for (const char* name : {"own", "other"}) create_file({.path = name}, {}, S_IFDIR | 0777);
+  write_file("other/file", original);
+  reader = cluster.create_client(
+      cluster.add_client_machine(CredentialRole::read_write, Confinement{"/own"}),
+      {.preferred_node = "master-2", .uses_leases = false});
+  EXPECT_EQ(write_file("own/first", original), original.size());
+  EXPECT_EQ(write_file("own/second", original), 0);
+  for (const std::string name : {"first", "second"})
+    mutate(operation::Rename{{.path = "own/" + name}, {.path = "other/" + name}});
+  EXPECT_EQ(write_file("own/third", original), original.size());
+}
+
 TEST_F(MatchingTest, NewDataIsComparedWithNothing) {
   write_file("old", original);
   const double read_count = sum_metric("chunk_reads_total");

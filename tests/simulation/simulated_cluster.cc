@@ -80,11 +80,13 @@ std::unique_ptr<client::Client> SimulatedCluster::create_client(
       .value();
 }
 
-SimulatedMachine& SimulatedCluster::add_client_machine(CredentialRole role) {
+SimulatedMachine& SimulatedCluster::add_client_machine(CredentialRole role,
+                                                       std::optional<Confinement> confinement) {
   return simulation_.add_machine(
       {.name = fmt::format("client-{}", simulation_.get_machines().size()),
        .role = role,
-       .allows_root = role == CredentialRole::admin});
+       .allows_root = role == CredentialRole::admin,
+       .confinement = std::move(confinement)});
 }
 
 Task<Result<ScrubProgress>> SimulatedCluster::scrub_node(const SimulatedNode& node) {

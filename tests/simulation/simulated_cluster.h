@@ -75,7 +75,8 @@ class SimulatedCluster {
   client::ClientOptions add_nodes(client::ClientOptions options) const;
   std::unique_ptr<client::Client> create_client(SimulatedMachine& machine,
                                                 client::ClientOptions options) const;
-  SimulatedMachine& add_client_machine(CredentialRole role = CredentialRole::admin);
+  SimulatedMachine& add_client_machine(CredentialRole role = CredentialRole::admin,
+                                       std::optional<Confinement> confinement = {});
 
   // Sends `request` with an admin credential.
   template <typename Request>

@@ -27,6 +27,7 @@ class SimulatedMachine : public Runtime {
   MonotonicTime get_time() override;
   WallTime get_wall_time() override;
   Random& get_random() override { return random_; }
+  std::string generate_secret() override { return "secret of " + identity_.name; }
 
   // The simulation charges no CPU time, so a test sets the utilization.
   double get_utilization() const override { return utilization_; }

@@ -10,6 +10,7 @@
 #include "cli/commands/remote_command.h"
 #include "cli/progress_line.h"
 #include "client/path_access.h"
+#include "protocol/sealed_range_messages.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -156,8 +157,10 @@ class CacheWarmer {
     if (const ChunkReference& chunk = extent.range.chunk; extent.inline_data.empty()) {
       const Semaphore::Permit permit = co_await fetched_bytes_.acquire(chunk.stored_size);
       QFS_CO_TRY(check_eviction());
-      const CachePlacement placement =
-          QFS_CO_TRY(co_await channel_.call(WarmChunkRequest{chunk}, kRequestTimeout));
+      const CachePlacement placement = QFS_CO_TRY(
+          co_await (extent.range.is_sealed()
+                        ? channel_.call(WarmSealedRangeRequest{extent.range}, kRequestTimeout)
+                        : channel_.call(WarmChunkRequest{chunk}, kRequestTimeout)));
       oldest_warmed_segment_ = std::min(oldest_warmed_segment_, placement.segment);
       oldest_cached_segment_ = std::max(oldest_cached_segment_, placement.oldest_segment);
       QFS_CO_TRY(check_eviction());

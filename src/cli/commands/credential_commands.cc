@@ -5,6 +5,7 @@
 #include "cli/commands/command.h"
 #include "cli/commands/command_groups.h"
 #include "cli/commands/remote_command.h"
+#include "cli/deployment/confinement_options.h"
 #include "cli/deployment/deployment.h"
 #include "cli/output.h"
 
@@ -24,13 +25,19 @@ struct CredentialOptions {
   std::string name;
   std::string role_name;
   bool allows_root = false;
+  std::optional<std::string> path;
+  std::optional<std::string> uid_range;
   Duration validity = kDefaultValidity;
 };
 
 Status issue_client_credential(const CredentialOptions& options) {
   const Deployment deployment(options.directory);
   const auto role = CredentialRole(std::ranges::find(kRoleNames, options.role_name) - kRoleNames);
-  QFS_TRY(deployment.add_client({options.name, role, options.allows_root}, options.validity));
+  PeerIdentity identity{options.name, role, options.allows_root};
+  if (options.path || options.uid_range) {
+    identity.confinement = QFS_TRY(parse_confinement(identity, options.path, options.uid_range));
+  }
+  QFS_TRY(deployment.add_client(identity, options.validity));
   print_to(stdout, "Wrote {}\n",
            deployment.get_client_config_path(options.name).parent_path().native());
   return {};
@@ -126,15 +133,19 @@ Status revoke_credentials(const CredentialOptions& options) {
 Status list_credentials(const CredentialOptions& options) {
   const Authority authority = Deployment(options.directory).get_authority();
   const std::vector<uint64_t> revoked = QFS_TRY(read_revocation_list(authority.get_directory()));
-  std::vector<TableRow> rows = {{"NAME", "ROLE", "ROOT", "SERIAL", "EXPIRES", "STATE"}};
+  std::vector<TableRow> rows = {
+      {"NAME", "ROLE", "ROOT", "SERIAL", "EXPIRES", "STATE", "UIDS", "PATH"}};
   for (const auto& [identity, expiry_time] : QFS_TRY(authority.list_certificates())) {
     const char* state = std::ranges::count(revoked, identity.serial_number) > 0 ? "revoked"
                         : expiry_time < std::chrono::system_clock::now()        ? "expired"
                                                                                 : "valid";
-    rows.push_back({identity.name, std::string(kRoleNames[to_underlying(identity.role)]),
-                    identity.allows_root ? "allowed" : "squashed",
-                    fmt::format("{:016x}", identity.serial_number), format_time(expiry_time),
-                    state});
+    const Confinement limits = identity.confinement.value_or(Confinement());
+    rows.push_back(
+        {identity.name, std::string(kRoleNames[to_underlying(identity.role)]),
+         identity.allows_root ? "allowed" : "squashed",
+         fmt::format("{:016x}", identity.serial_number), format_time(expiry_time), state,
+         limits.has_uid_range() ? fmt::format("{}-{}", limits.first_uid, limits.last_uid) : "all",
+         escape_bytes(limits.path)});
   }
   print_table(rows);
   return {};
@@ -170,6 +181,11 @@ void add_credential_commands(CLI::App& program) {
       ->check(CLI::IsMember({"admin", "read-write", "read-only"}))
       ->required();
   issue.parser.add_flag("--allow-root", issue.options.allows_root, "Do not map root to nobody");
+  issue.parser
+      .add_option("--path", issue.options.path, "Confine it to this directory of the volume")
+      ->type_name("PATH");
+  issue.parser.add_option("--uid-range", issue.options.uid_range, "Map all other uids to nobody")
+      ->type_name("FIRST-LAST");
 }
 
 }  // namespace quorumfs::cli

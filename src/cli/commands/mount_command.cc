@@ -53,10 +53,12 @@ Task<Status> serve_with_cache(EventLoop& loop, Network& network, client::ClientC
       QFS_CO_TRY(co_await open_cache_disk(loop, config.disk_cache_directory, arguments.is_restart));
   std::optional<chunk::SliceCache> cache;
   if (disk) config.options.disk_cache = &cache.emplace(loop, *disk, config.disk_cache_size);
-  const Status status = co_await (
-      arguments.is_restart ? mount::resume_mount(loop, network, config.options, arguments.mount)
-                           : mount::serve_mount(loop, network, config.options, arguments.mount,
-                                                std::move(on_ready)));
+  mount::MountOptions options = arguments.mount;
+  if (options.subdirectory.empty()) options.subdirectory = config.confined_path;
+  const Status status =
+      co_await (arguments.is_restart ? mount::resume_mount(loop, network, config.options, options)
+                                     : mount::serve_mount(loop, network, config.options, options,
+                                                          std::move(on_ready)));
   if (cache) co_await cache->flush_cache();
   co_return status;
 }
@@ -131,6 +133,10 @@ void add_mount_command(CLI::App& program) {
   parser.add_flag("--writable", arguments.is_writable,
                   "Let a lagging mount write, through the masters");
   parser.add_option("--snapshot", options.snapshot_name, "Mount this snapshot");
+  parser
+      .add_option("--subdirectory", arguments.subdirectory,
+                  "Mount this directory of the volume; default: that of a confined credential")
+      ->type_name("PATH");
   parser.add_flag("--offline", arguments.is_offline,
                   "Read the last committed state of --node, with no quorum");
   parser.add_flag("--hard", options.is_hard, "Let calls wait for a quorum instead of failing");

@@ -27,7 +27,8 @@ class ExtentCursor {
     if (!extent.inline_data.empty()) {
       return FileExtent{range.begin, extent.inline_data.slice(offset, size)};
     }
-    return FileExtent{range.begin, {}, {extent.range.chunk, extent.range.offset + offset, size}};
+    return FileExtent{
+        range.begin, {}, extent.range.with_bounds(extent.range.offset + offset, size)};
   }
 
  private:
@@ -37,6 +38,12 @@ class ExtentCursor {
 
   std::span<const FileExtent> extents_;
 };
+
+// The checksums of one chunk differ if only one of the ranges is sealed. The sizes are equal.
+bool have_same_source(const FileExtent& first, const FileExtent& second) {
+  return first.range.chunk.id == second.range.chunk.id &&
+         first.range.offset == second.range.offset && first.inline_data == second.inline_data;
+}
 
 Task<Result<FileContents>> read_extents(client::Client& client, const Caller& caller,
                                         StoredFile file, ByteRange range) {
@@ -69,8 +76,7 @@ Task<Result<ExtentDifference>> compare_extents(client::Client& client, const Cal
     const std::optional<FileExtent> base_extent = base_cursor.clip_extent(piece);
     if (!extent) {
       if (base_extent) append_range(difference.holes, piece);
-    } else if (!base_extent || base_extent->range != extent->range ||
-               base_extent->inline_data != extent->inline_data) {
+    } else if (!base_extent || !have_same_source(*base_extent, *extent)) {
       difference.extents.push_back(std::move(*extent));
     }
   }

@@ -2,9 +2,9 @@
 
 #include "base/huge_page_pool.h"
 #include "chunk/chunk_codec.h"
+#include "chunk/range_seal.h"
 #include "chunk/slice_cache.h"
-#include "client/routing/routed_call.h"
-#include "protocol/client_messages.h"
+#include "protocol/sealed_range_messages.h"
 
 namespace quorumfs::client {
 namespace {
@@ -20,11 +20,12 @@ constexpr Duration kSpareSizeCheckInterval = 100ms;
 uint64_t get_charged_size(const ChunkRange& range) { return range.size + kEntryOverhead; }
 
 ChunkRange extend_to_blocks(const ChunkRange& range, uint32_t min_end = 0) {
-  const auto begin = static_cast<uint32_t>(align_down(range.offset, chunk::kBlockSize));
+  const auto begin =
+      std::max<uint32_t>(align_down(range.offset, chunk::kBlockSize), range.seal.begin);
   const auto end =
-      std::min<uint32_t>(range.chunk.logical_size,
+      std::min<uint32_t>(range.is_sealed() ? range.seal.end : range.chunk.logical_size,
                          align_up(std::max(range.offset + range.size, min_end), chunk::kBlockSize));
-  return {range.chunk, begin, end - begin};
+  return range.with_bounds(begin, end - begin);
 }
 
 bool is_pooled(const Buffer& bytes) {
@@ -43,10 +44,10 @@ ChunkCache::ChunkCache(Router& router, chunk::SliceCache* disk_cache, uint64_t r
       fetch_memory_(reserved_capacity / 2) {}
 
 ChunkCache::Entries ChunkCache::request_range(const ChunkRange& range, uint32_t fetch_end) {
-  const ChunkRange blocks = extend_to_blocks(range, fetch_end);
+  const ChunkRange blocks = extend_to_blocks(try_unseal_range(range), fetch_end);
   Entries entries;
   for (uint32_t offset = blocks.offset; offset < range.offset + range.size;) {
-    auto [part, entry] = find_part(range.chunk, offset, blocks.offset + blocks.size);
+    auto [part, entry] = find_part(blocks, offset, blocks.offset + blocks.size);
     if (entry) {
       entry->unlink();
       eviction_order_.push_back(*entry);
@@ -62,9 +63,10 @@ ChunkCache::Entries ChunkCache::request_range(const ChunkRange& range, uint32_t 
 }
 
 bool ChunkCache::has_range(const ChunkRange& range) const {
+  const ChunkRange cached_range = try_unseal_range(range);
   const uint32_t end = range.offset + range.size;
   for (uint32_t offset = range.offset; offset < end;) {
-    const Part part = find_part(range.chunk, offset, end);
+    const Part part = find_part(cached_range, offset, end);
     if (!part.entry) return false;
     offset += part.range.size;
   }
@@ -78,7 +80,7 @@ void ChunkCache::add_slice(const ChunkRange& range, const ChunkSlice& slice) {
   if (!bytes) return;
   const uint32_t end = blocks.offset + blocks.size;
   for (uint32_t offset = blocks.offset; offset < end;) {
-    const auto [part, entry] = find_part(range.chunk, offset, end);
+    const auto [part, entry] = find_part(range, offset, end);
     // The slice would keep its whole response alive.
     if (!entry) {
       add_entry(part)->bytes =
@@ -88,17 +90,31 @@ void ChunkCache::add_slice(const ChunkRange& range, const ChunkSlice& slice) {
   }
 }
 
-ChunkCache::Part ChunkCache::find_part(const ChunkReference& chunk, uint32_t offset,
+ChunkCache::Part ChunkCache::find_part(const ChunkRange& range, uint32_t offset,
                                        uint32_t end) const {
+  const ChunkReference& chunk = range.chunk;
   const auto position = entries_.upper_bound({chunk.id, chunk.checksum, offset});
   if (position == entries_.end() || position->first > Key(chunk.id, chunk.checksum, UINT32_MAX)) {
-    return {{chunk, offset, end - offset}};
+    return {range.with_bounds(offset, end - offset)};
   }
   const std::shared_ptr<Entry>& entry = position->second;
   if (entry->range.offset > offset) {
-    return {{chunk, offset, std::min(end, entry->range.offset) - offset}};
+    return {range.with_bounds(offset, std::min(end, entry->range.offset) - offset)};
   }
-  return {{chunk, offset, std::min(end, entry->get_end()) - offset}, entry};
+  return {range.with_bounds(offset, std::min(end, entry->get_end()) - offset), entry};
+}
+
+ChunkRange ChunkCache::try_unseal_range(const ChunkRange& range) const {
+  if (!range.is_sealed()) return range;
+  for (auto position = entries_.lower_bound({range.chunk.id, 0, 0});
+       position != entries_.end() && position->second->range.chunk.id == range.chunk.id;) {
+    const ChunkReference& chunk = position->second->range.chunk;
+    if (chunk.checksum != range.chunk.checksum) {
+      if (const auto unsealed = chunk::match_sealed_range(range, chunk)) return *unsealed;
+    }
+    position = entries_.upper_bound({chunk.id, chunk.checksum, UINT32_MAX});
+  }
+  return range;
 }
 
 std::shared_ptr<ChunkCache::Entry> ChunkCache::add_entry(const ChunkRange& range) {
@@ -195,13 +211,14 @@ Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
   if (disk_cache_ != nullptr) {
     if (auto bytes = co_await disk_cache_->read_range(range)) co_return std::move(*bytes);
   }
+  Route route{Destination::chunk_holder,
+              range.size > chunk::kBlockSize ? RequestClass::bulk_read : RequestClass::query};
+  if (range.is_sealed()) co_return co_await fetch_sealed_range(range, route);
   if (range.chunk.logical_size <= chunk::kBlockSize && range.size == range.chunk.logical_size) {
     Buffer bytes = QFS_CO_TRY(co_await small_chunks_.fetch_chunk(range.chunk));
     if (!bytes.empty()) co_return bytes;
   }
   const ReadChunkRequest request{range, router_.is_offline()};
-  Route route{Destination::chunk_holder,
-              range.size > chunk::kBlockSize ? RequestClass::bulk_read : RequestClass::query};
   Result<Buffer> bytes;
   for (; route.first_rank < kMaxSourceCount; ++route.first_rank) {
     const ChunkSlice slice = QFS_CO_TRY(co_await call_cluster(router_, request, route));
@@ -215,6 +232,20 @@ Task<Result<Buffer>> ChunkCache::fetch_range(ChunkRange range) {
     }
     if (!bytes) continue;
     if (disk_cache_ != nullptr) disk_cache_->insert_slice(range, slice);
+    break;
+  }
+  co_return bytes;
+}
+
+Task<Result<Buffer>> ChunkCache::fetch_sealed_range(ChunkRange range, Route route) {
+  const ReadSealedRangeRequest request{range, router_.is_offline()};
+  Result<Buffer> bytes;
+  for (; route.first_rank < kMaxSourceCount; ++route.first_rank) {
+    bytes = chunk::decode_chunk(QFS_CO_TRY(co_await call_cluster(router_, request, route)));
+    if (!bytes) continue;
+    QFS_CO_TRY(chunk::check_size(range.size, bytes->size()));
+    if (range.size < kMinOffloadedSize) bytes = Buffer::copy_from(bytes->view());
+    if (disk_cache_ != nullptr) disk_cache_->insert_sealed_range(range, bytes->view());
     break;
   }
   co_return bytes;

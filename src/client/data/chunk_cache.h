@@ -7,6 +7,7 @@
 
 #include "base/semaphore.h"
 #include "client/data/small_chunk_batcher.h"
+#include "client/routing/routed_call.h"
 #include "protocol/file_types.h"
 
 namespace quorumfs::client {
@@ -72,11 +73,14 @@ class ChunkCache {
     std::shared_ptr<Entry> entry;
   };
 
-  // Returns the first part of the bytes of `chunk` in [offset, end).
-  Part find_part(const ChunkReference& chunk, uint32_t offset, uint32_t end) const;
+  // Returns the first part of the bytes of the chunk of `range` in [offset, end).
+  Part find_part(const ChunkRange& range, uint32_t offset, uint32_t end) const;
+  // Returns `range` without its seal if an entry has the checksum of its chunk.
+  ChunkRange try_unseal_range(const ChunkRange& range) const;
   std::shared_ptr<Entry> add_entry(const ChunkRange& range);
   Task<> fill_entry(std::shared_ptr<Entry> entry);
   Task<Result<Buffer>> fetch_range(ChunkRange range);
+  Task<Result<Buffer>> fetch_sealed_range(ChunkRange range, Route route);
   Task<> wait_until_movable(std::shared_ptr<Entry> entry);
   void free_pool_slots();
   Task<> move_out_of_pool(std::shared_ptr<Entry> entry);

@@ -32,7 +32,7 @@ absl::btree_map<ChunkId, uint32_t> find_chunk_ends(const FileContents& contents)
   absl::btree_map<ChunkId, uint32_t> ends;
   for (const FileExtent& extent : contents.extents) {
     if (!extent.inline_data.empty()) continue;
-    const auto& [chunk, offset, size] = extent.range;
+    const auto& [chunk, offset, size, seal] = extent.range;
     const uint64_t file_end = extent.file_offset + size;
     const bool may_continue =
         file_end >= contents.end_offset && file_end < contents.attributes.size;

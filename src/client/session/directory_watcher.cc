@@ -28,6 +28,20 @@ std::vector<InodeId> to_position_ids(std::vector<InodeId> directories) {
   return directories;
 }
 
+// Makes `root` the highest directory of `positions` on its path.
+void remove_ancestors(std::vector<DirectoryPosition>& positions, InodeId root) {
+  const auto find_position = [&](InodeId inode) {
+    return std::ranges::find_if(
+        positions, [&](const DirectoryPosition& entry) { return entry.attributes.inode == inode; });
+  };
+  auto position = find_position(root);
+  if (position == positions.end()) return;
+  for (InodeId parent = std::exchange(position->parent, {});
+       (position = find_position(parent)) != positions.end(); positions.erase(position)) {
+    parent = position->parent;
+  }
+}
+
 }  // namespace
 
 DirectoryWatcher::DirectoryWatcher(Router& router, View& view, ReaderTable& readers,
@@ -72,7 +86,7 @@ const DirectoryPosition* DirectoryWatcher::find_position(InodeId directory) cons
 
 std::vector<DirectoryPosition> DirectoryWatcher::get_path(InodeId directory) const {
   std::vector<DirectoryPosition> path;
-  while (directory != kRootInode) {
+  while (directory != root_) {
     const DirectoryPosition* position = find_position(directory);
     if (position == nullptr || path.size() == kMaxPositionCount) return {};
     directory = path.emplace_back(*position).parent;
@@ -100,9 +114,9 @@ Task<Result<Txid>> DirectoryWatcher::load_batch(std::vector<InodeId> batch) {
   while (true) {
     auto response = co_await view_.fetch_answer({.query = query::ListPositions{batch}});
     const Txid txid = response ? response->txid : 0;
-    const auto positions =
-        QFS_CO_TRY(take_answer<query::ListPositions::Answer>(std::move(response)));
+    auto positions = QFS_CO_TRY(take_answer<query::ListPositions::Answer>(std::move(response)));
     view_.require_txid(txid);
+    remove_ancestors(positions, root_);
 
     absl::btree_set<InodeId> missing_directories(batch.begin(), batch.end());
     std::vector<InodeId> unleased_directories;
@@ -128,7 +142,7 @@ void DirectoryWatcher::record_position(InodeId inode, std::optional<DirectoryPos
   if (txid < directory.txid) return;
   const std::optional<DirectoryPosition> previous = std::exchange(directory.position, position);
   directory.txid = txid;
-  if (!position || inode == kRootInode) return;
+  if (!position || inode == root_) return;
   if (!previous || previous->parent != position->parent || previous->name != position->name) {
     cache_->record_position(inode);
   }
@@ -137,7 +151,7 @@ void DirectoryWatcher::record_position(InodeId inode, std::optional<DirectoryPos
 // Returns true if a lagging client did not watch the directory yet.
 bool DirectoryWatcher::start_watch(const Attributes& attributes, Txid txid) {
   Directory& directory = directories_.at(attributes.inode);
-  if (!router_.is_lagging() || attributes.inode == kRootInode || directory.reader) {
+  if (!router_.is_lagging() || attributes.inode == root_ || directory.reader) {
     return false;
   }
   directory.reader = readers_.add_reader(attributes.inode);
@@ -147,7 +161,7 @@ bool DirectoryWatcher::start_watch(const Attributes& attributes, Txid txid) {
 
 bool DirectoryWatcher::needs_lease(InodeId inode) const {
   const auto entry = directories_.find(inode);
-  if (router_.is_lagging() || inode == kRootInode || entry == directories_.end() ||
+  if (router_.is_lagging() || inode == root_ || entry == directories_.end() ||
       runtime_.get_time() < refusal_end_time_) {
     return false;
   }

@@ -45,6 +45,10 @@ class DirectoryWatcher {
   DirectoryWatcher(Router& router, View& view, ReaderTable& readers, SessionSource& sessions,
                    bool uses_leases);
 
+  // Paths start at `root`, and its own position is not followed. Set it before add_directories.
+  void set_root(InodeId root) { root_ = root; }
+  InodeId get_root() const { return root_; }
+
   // Call the first before add_directories. Call the second before `cache` is destroyed, and only
   // close the client afterwards.
   void start_watching(PositionCache& cache) { cache_ = &cache; }
@@ -109,6 +113,7 @@ class DirectoryWatcher {
   ReaderTable& readers_;
   SessionSource& sessions_;
   const bool uses_leases_;
+  InodeId root_ = kRootInode;
   PositionCache* cache_ = nullptr;
   absl::btree_set<InodeId> added_directories_;
   absl::btree_map<InodeId, Directory> directories_;  // Includes the root, which needs no watch.

@@ -3,6 +3,7 @@
 #include "fs/operations/chunk_compaction.h"
 #include "fs/operations/chunk_references.h"
 #include "fs/operations/claim_check.h"
+#include "fs/operations/confinement_checks.h"
 #include "fs/operations/extent_changes.h"
 #include "fs/operations/lease_check.h"
 #include "fs/operations/link_attribution.h"
@@ -88,6 +89,7 @@ OperationResult run_mutation(Transaction& transaction, const ClientMutation& mut
   OperationResult result = std::visit(
       [&](const auto& operation) -> OperationResult {
         QFS_TRY(check_preconditions(context, mutation.preconditions));
+        if (context.caller.confinement) QFS_TRY(check_confinement(context, operation));
         return run_operation(context, operation);
       },
       mutation.operation);
@@ -156,6 +158,10 @@ struct CommandRunner {
   OperationResult operator()(const RaiseSemanticsVersion& update) const {
     uint32_t& version = transaction.get_volume().semantics_version;
     version = std::max(version, update.version);
+    if (const Key key(KeySpace::seal_key);
+        !update.seal_key.empty() && !transaction.has_record(key)) {
+      transaction.put_value(key, update.seal_key);
+    }
     return make_result();
   }
 

@@ -1,5 +1,6 @@
 #include "fs/operations/batch.h"
 
+#include "fs/operations/confinement_checks.h"
 #include "fs/operations/exclusive_leases.h"
 
 namespace quorumfs::fs {
@@ -30,16 +31,19 @@ Result<uint64_t> run_steps(const OperationContext& context,
                            std::span<const operation::BatchStep> steps,
                            std::vector<InodeRange>& reserved_inodes) {
   Transaction& transaction = context.transaction;
-  const Caller* caller = &context.caller;
+  Caller caller = context.caller;
   const size_t max_write_count = transaction.get_write_count() + kMaxBatchWriteCount;
   uint64_t step_count = 0;
   for (const operation::BatchStep& step : steps) {
-    if (step.caller) caller = &*step.caller;
+    if (step.caller) {
+      caller = *step.caller;
+      caller.confinement = context.caller.confinement;
+    }
     if (step.new_inode != InodeId{}) QFS_TRY(take_reserved_inode(reserved_inodes, step.new_inode));
     const MutationData data =
         step.uses_request_data() ? context.data : MutationData(step.encoded_chunk);
     const OperationResult result =
-        run_step({transaction, *caller, context.session, context.owner, data}, step);
+        run_step({transaction, caller, context.session, context.owner, data}, step);
     ++step_count;
     // It continues after a miss, so that the misses of all steps load together.
     if (!transaction.has_misses()) {
@@ -59,7 +63,8 @@ OperationResult run_step(OperationContext context, const operation::BatchStep& s
   WallTime& time = context.transaction.get_volume().time;
   const WallTime transaction_time = std::exchange(time, step.time);
   OperationResult result = std::visit(
-      [&](const auto& operation) { return run_operation(context, operation); }, step.operation);
+      [&]<ConfinedByResolution T>(const T& operation) { return run_operation(context, operation); },
+      step.operation);
   time = transaction_time;
   return result;
 }

@@ -128,7 +128,7 @@ void count_user(Transaction& transaction, ChunkRecord& record, const ChunkUser& 
 }  // namespace
 
 std::optional<Key> find_partial_extent_key(const ChunkUser& user) {
-  const auto& [chunk, offset, size] = user.range;
+  const auto& [chunk, offset, size, seal] = user.range;
   if (size == chunk.logical_size) return std::nullopt;
   return Key(KeySpace::partial_extent, chunk.id.segment, chunk.id.offset, offset, size, user.inode,
              user.extent_end);

@@ -4,6 +4,7 @@
 #include "fs/operations/lease_records.h"
 #include "fs/operations/lease_suspensions.h"
 #include "fs/operations/version1_leases.h"
+#include "fs/schema/confined_tree.h"
 #include "fs/schema/path_resolution.h"
 #include "fs/schema/permissions.h"
 #include "protocol/position_lease.h"
@@ -16,7 +17,8 @@ constexpr uint32_t kMaxSessionLeaseCount = 1 << 18;
 // Like a binding, a position may be leased without any access. Returns false for a refusal.
 bool grant_position_lease(const OperationContext& context, InodeId position_id) {
   Transaction& transaction = context.transaction;
-  const Result<Inode> directory = transaction.get_inode(to_directory_id(position_id));
+  const Result<Inode> directory =
+      get_reachable_inode(transaction, context.caller, to_directory_id(position_id));
   if (!directory || !directory->is_directory()) return true;
   const Session session = *transaction.find_session(context.session);
   if (!accepts_more_leases(session)) return false;
@@ -109,7 +111,7 @@ OperationResult run_operation(const OperationContext& context,
       if (!grant_position_lease(context, id)) result.lease_scope = LeaseScope::none;
       continue;
     }
-    const Result<Inode> file = transaction.get_inode(id);
+    const Result<Inode> file = get_reachable_inode(transaction, context.caller, id);
     if (!file) continue;
     QFS_TRY(check_open_access(transaction, context.caller, context.session, *file, R_OK | X_OK));
     result.lease_scope =

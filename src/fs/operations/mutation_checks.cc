@@ -1,5 +1,6 @@
 #include "fs/operations/mutation_checks.h"
 
+#include "base/one_of.h"
 #include "base/text.h"
 #include "chunk/chunk_codec.h"
 #include "fs/operations/xattrs.h"
@@ -12,9 +13,6 @@ constexpr size_t kMaxScheduleNameSize = 128;  // Leaves room for a time in the s
 constexpr uint32_t kMaxKeepCount = 1024;
 constexpr Duration kMinSnapshotDuration = 1s;
 constexpr Duration kMaxSnapshotDuration = std::chrono::days(366);
-
-template <typename T, typename... Candidates>
-constexpr bool kIsOneOf = (std::same_as<T, Candidates> || ...);
 
 Status check_limit(std::string_view name, uint64_t value, uint64_t limit,
                    ErrorCode code = ErrorCode::invalid_argument) {
@@ -205,16 +203,16 @@ bool accepts_data(const Operation& operation) {
 // Returns the least privileged of the client roles that may send `operation`.
 template <typename T>
 CredentialRole get_required_role(const T& operation) {
-  if constexpr (kIsOneOf<T, operation::SetQuota, operation::CreateSnapshot,
-                         operation::DeleteSnapshot, operation::SetSnapshotSchedule,
-                         operation::DeleteSnapshotSchedule, operation::RevokeCredentials>) {
+  if constexpr (OneOf<T, operation::SetQuota, operation::CreateSnapshot, operation::DeleteSnapshot,
+                      operation::SetSnapshotSchedule, operation::DeleteSnapshotSchedule,
+                      operation::RevokeCredentials>) {
     return CredentialRole::admin;
-  } else if constexpr (kIsOneOf<T, operation::OpenSession, operation::RenewSession,
-                                operation::CloseSession, operation::AcquireLease,
-                                operation::ReleaseLeases, operation::ConfirmContents,
-                                operation::RestoreLeases>) {
+  } else if constexpr (OneOf<T, operation::OpenSession, operation::RenewSession,
+                             operation::CloseSession, operation::AcquireLease,
+                             operation::ReleaseLeases, operation::ConfirmContents,
+                             operation::RestoreLeases>) {
     return CredentialRole::read_only;
-  } else if constexpr (kIsOneOf<T, operation::PinTree, operation::RenewPins>) {
+  } else if constexpr (OneOf<T, operation::PinTree, operation::RenewPins>) {
     return operation.lifetime > kMaxClientPinLifetime ? CredentialRole::admin
                                                       : CredentialRole::read_only;
   } else if constexpr (std::same_as<T, operation::SetLock>) {
@@ -227,6 +225,11 @@ CredentialRole get_required_role(const T& operation) {
 
 uint64_t compute_owner(std::string_view credential_name) {
   return compute_checksum(credential_name);
+}
+
+uint64_t compute_owner(const PeerIdentity& peer) {
+  if (!peer.confinement) return compute_owner(peer.name);
+  return compute_checksum(encode_to_string(*peer.confinement), compute_owner(peer.name));
 }
 
 bool is_plain_create(const operation::Create& create) {

@@ -7,6 +7,8 @@
 namespace quorumfs::fs {
 
 uint64_t compute_owner(std::string_view credential_name);
+// Credentials with one name and different limits do not share their sessions.
+uint64_t compute_owner(const PeerIdentity& peer);
 
 // Checks the limits of an untrusted caller.
 Status validate_caller(const Caller& caller);

@@ -4,6 +4,8 @@
 #include "fs/operations/lease_suspensions.h"
 #include "fs/operations/quotas.h"
 #include "fs/operations/totals.h"
+#include "fs/schema/path_resolution.h"
+#include "fs/schema/semantics_version.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -30,6 +32,10 @@ void delete_inode(Transaction& transaction, Inode inode) {
   volume.inline_bytes -= inode.xattr_bytes;
   if (inode.is_directory() && inode.directory->has_quota) --volume.quota_count;
   transaction.erase_inode(inode);
+  if (const Key key = make_key(inode.id, InodePart::former_ancestors);
+      transaction.has_record(key)) {
+    transaction.erase_record(key);
+  }
   if (inode.is_directory()) {
     transaction.erase_record(Key(KeySpace::totals, inode.id));
     erase_suspensions(transaction, inode.id);
@@ -68,6 +74,22 @@ Result<bool> reclaim_orphan(Transaction& transaction, const QueuedOrphan& orphan
 void add_orphan(Transaction& transaction, const Inode& inode) {
   transaction.put_key(QueuedOrphan{transaction.get_txid(), inode.id}.get_key());
   transaction.get_volume().orphan_bytes += inode.allocated_size;
+  if (transaction.has_semantics(kConfinementSemanticsVersion) &&
+      transaction.has_prefix(Key(KeySpace::opener, inode.id))) {
+    save_former_ancestors(transaction, inode);
+  }
+}
+
+void save_former_ancestors(Transaction& transaction, const Inode& orphan) {
+  std::vector<InodeId> ancestors;
+  const auto add_ancestor = [&](const Inode& directory) {
+    ancestors.push_back(directory.id);
+    return true;
+  };
+  if (!visit_ancestors(transaction, orphan.get_parent(), add_ancestor)) return;
+  ancestors.erase(ancestors.begin(),
+                  ancestors.end() - std::min(ancestors.size(), kMaxConfinementDepth + 1));
+  transaction.put_value(make_key(orphan.id, InodePart::former_ancestors), ancestors);
 }
 
 void add_unnamed_file(Transaction& transaction, const Inode& inode, SessionId session) {

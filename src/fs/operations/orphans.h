@@ -8,6 +8,9 @@ namespace quorumfs::fs {
 
 void add_orphan(Transaction& transaction, const Inode& inode);
 
+// Keeps an open orphan in its ConfinedTree after its last directory has been reclaimed.
+void save_former_ancestors(Transaction& transaction, const Inode& orphan);
+
 // Stores the new `inode` as an orphan that `session` has open.
 void add_unnamed_file(Transaction& transaction, const Inode& inode, SessionId session);
 

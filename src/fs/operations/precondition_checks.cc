@@ -1,5 +1,6 @@
 #include "fs/operations/precondition_checks.h"
 
+#include "fs/operations/confinement_checks.h"
 #include "fs/operations/lease_records.h"
 #include "fs/operations/replacements.h"
 #include "fs/schema/path_resolution.h"
@@ -64,6 +65,10 @@ struct PreconditionChecker {
 
 Status check_preconditions(const OperationContext& context, const Preconditions& preconditions) {
   for (const Precondition& expected : preconditions) {
+    if (context.caller.confinement) {
+      QFS_TRY(
+          std::visit([&](const auto& kind) { return check_confinement(context, kind); }, expected));
+    }
     QFS_TRY(std::visit(PreconditionChecker{context}, expected));
   }
   return {};

@@ -5,6 +5,7 @@
 #include "fs/operations/orphans.h"
 #include "fs/operations/replacements.h"
 #include "fs/operations/result_table.h"
+#include "fs/schema/confined_tree.h"
 
 namespace quorumfs::fs {
 namespace {
@@ -24,6 +25,17 @@ bool close_inodes(Transaction& transaction, SessionId session) {
       make_key(session, SessionPart::open_inode), kMaxClosedInodeCount);
   for (const InodeId inode : inodes) remove_opener(transaction, inode, session);
   return inodes.size() < kMaxClosedInodeCount;
+}
+
+// An opener would keep the space of a deleted file outside the credential's directory.
+bool admit_confined_opener(const OperationContext& context, InodeId id) {
+  Transaction& transaction = context.transaction;
+  const Result<Inode> inode = get_reachable_inode(transaction, context.caller, id);
+  if (inode && inode->is_orphan() &&
+      !transaction.has_record(Key(KeySpace::opener, id, context.session))) {
+    save_former_ancestors(transaction, *inode);
+  }
+  return inode.has_value();
 }
 
 }  // namespace
@@ -77,6 +89,7 @@ OperationResult run_operation(const OperationContext& context,
   Session session = *transaction.find_session(context.session);
   const Txid min_open_txid = context.caller.is_squashed ? session.open_watermark : 0;
   for (const InodeId inode : renewal.opened_inodes) {
+    if (context.caller.confinement && !admit_confined_opener(context, inode)) continue;
     add_opener(transaction, inode, context.session, min_open_txid);
   }
 

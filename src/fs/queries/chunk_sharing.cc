@@ -5,6 +5,7 @@
 #include "fs/operations/directory_entries.h"
 #include "fs/operations/snapshot_records.h"
 #include "fs/schema/chunk_table.h"
+#include "fs/schema/confined_tree.h"
 #include "fs/schema/extents.h"
 #include "fs/schema/permissions.h"
 
@@ -25,12 +26,16 @@ Status check_count(std::string_view name, size_t count, size_t limit) {
 }
 
 std::optional<Digest> digest_file(Reader& reader, const Caller& caller, InodeId inode) {
-  const Result<Inode> file = reader.get_inode(inode);
+  const Result<Inode> file = get_reachable_inode(reader, caller, inode);
   if (!file || !file->is_regular() || !check_access(reader, caller, *file, R_OK))
     return std::nullopt;
   ExtentMap map = read_extent_map(reader, *file, 0, file->size, kMaxDigestedExtentCount);
   if (map.end < file->size) return std::nullopt;
-  for (Extent& extent : map.extents) extent.value.generation = 0;
+  for (Extent& extent : map.extents) {
+    extent.value.generation = 0;
+    // The digest is not cryptographic, so it could reveal a checksum that a seal withholds.
+    if (auto* range = std::get_if<ChunkRange>(&extent.value.data)) range->chunk.checksum = 0;
+  }
   return compute_digest(encode_to_string(map));
 }
 

@@ -7,6 +7,7 @@
 #include "chunk/chunk_codec.h"
 #include "fs/operations/acls.h"
 #include "fs/operations/directory_entries.h"
+#include "fs/schema/confined_tree.h"
 #include "fs/schema/permissions.h"
 #include "protocol/plain_name.h"
 
@@ -30,6 +31,7 @@ class InodeFetcher {
   InodeFetcher(Reader& reader, const Caller& caller, const query::FetchInodes& query)
       : reader_(reader),
         caller_(caller),
+        tree_(reader, caller),
         query_(query),
         max_inode_count_(std::clamp<size_t>(query.max_inode_count, 1, kMaxFetchedInodeCount)),
         max_data_size_(std::min<uint64_t>(query.max_data_size, kMaxFetchedDataSize)) {}
@@ -44,7 +46,7 @@ class InodeFetcher {
   // Returns false if the data of `id` exceeds what is left of max_data_size.
   bool add_file(InodeId id, bool includes_data) {
     ++read_count_;
-    const Result<Inode> inode = reader_.get_inode(id);
+    const Result<Inode> inode = tree_.get_inode(id);
     if (!inode) return true;
     FetchedInode fetched = describe_inode(*inode);
     const bool fits = !includes_data || add_extents(*inode, fetched);
@@ -54,7 +56,7 @@ class InodeFetcher {
 
   // Visits the subdirectories depth first, in the order of their creation.
   void add_tree(const DirectoryCursor& root) {
-    const Result<Inode> inode = reader_.get_inode(root.directory);
+    const Result<Inode> inode = tree_.get_inode(root.directory);
     if (!inode) return;
     inodes_.push_back(describe_inode(*inode));
     add_page(inodes_.size() - 1, *inode, root.begin_offset);
@@ -69,7 +71,7 @@ class InodeFetcher {
 
   // The caller has resolved `name`, so it may search `id`.
   void add_bucket(InodeId id, std::string_view name) {
-    const Result<Inode> directory = reader_.get_inode(id);
+    const Result<Inode> directory = tree_.get_inode(id);
     if (!directory) return;
     const uint64_t name_hash = hash_name(name);
     FetchedInode& fetched = inodes_.emplace_back(describe_inode(*directory));
@@ -85,7 +87,7 @@ class InodeFetcher {
   bool is_permitted(const Inode& inode, uint32_t access_mask) {
     if (query_.checks_caller) return check_access(reader_, caller_, inode, access_mask).has_value();
     return !caller_.is_squashed ||
-           (read_squashed_access(reader_, inode) & access_mask) == access_mask;
+           (read_squashed_access(reader_, inode, caller_.confinement) & access_mask) == access_mask;
   }
 
   FetchedInode describe_inode(const Inode& inode) {
@@ -103,7 +105,8 @@ class InodeFetcher {
 
   bool add_extents(const Inode& file, FetchedInode& fetched) {
     if (!file.is_regular() || file.size == 0 || !is_permitted(file, R_OK)) return true;
-    const ExtentMap map = read_extent_map(reader_, file, 0, file.size, kMaxFileExtentCount);
+    const ExtentMap map =
+        read_extent_map(reader_, file, 0, file.size, kMaxFileExtentCount, caller_.is_restricted());
     const bool has_slices = file.size <= kMaxAttachedFileSize && map.end == file.size;
     uint64_t size = 0;
     for (const Extent& extent : map.extents) {
@@ -170,6 +173,7 @@ class InodeFetcher {
 
   Reader& reader_;
   const Caller& caller_;
+  ConfinedTree tree_;
   const query::FetchInodes& query_;
   const size_t max_inode_count_;
   const uint64_t max_data_size_;

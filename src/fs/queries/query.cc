@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <dirent.h>
 
+#include "base/one_of.h"
 #include "fs/operations/directory_entries.h"
 #include "fs/operations/link_attribution.h"
 #include "fs/operations/locks.h"
@@ -14,6 +15,7 @@
 #include "fs/queries/chunk_sharing.h"
 #include "fs/queries/fetched_inodes.h"
 #include "fs/queries/subtree_records.h"
+#include "fs/schema/confined_tree.h"
 #include "fs/schema/extents.h"
 #include "fs/schema/path_resolution.h"
 #include "fs/schema/permissions.h"
@@ -30,6 +32,16 @@ Status check_inode_count(size_t inode_count) {
                     inode_count, kMaxListedInodeCount);
 }
 
+// A confined credential may send only these. Each reaches files only through resolve_location or
+// ConfinedTree.
+template <typename T>
+concept ConfinedQuery =
+    OneOf<T, query::GetAttributes, query::ListDirectory, query::ReadFile, query::ReadSymlink,
+          query::SeekExtent, query::GetXattr, query::ListXattrs, query::FindRealName,
+          query::TestLock, query::ListSnapshots, query::GetVolumeUsage, query::GetDirectoryTotals,
+          query::ListAttributes, query::ListPositions, query::FetchInodes, query::ListReplacements,
+          query::DigestExtents, query::ReadSubtree, query::GetSpaceUsage>;
+
 // A visitor of Query.
 class QueryRunner {
  public:
@@ -37,7 +49,7 @@ class QueryRunner {
       : reader_(reader), caller_(caller), claim_(claim) {}
 
   Result<Attributes> operator()(const query::GetAttributes& query) {
-    const Inode inode = QFS_TRY(resolve_inode(query.location));
+    const Inode inode = QFS_TRY(resolve_visible_location(reader_, caller_, query.location));
     QFS_TRY(check_access(reader_, caller_, inode, query.access_mask));
     return inode.get_attributes();
   }
@@ -45,8 +57,9 @@ class QueryRunner {
   Result<std::vector<std::optional<Attributes>>> operator()(const query::ListAttributes& query) {
     QFS_TRY(check_inode_count(query.inodes.size()));
     std::vector<std::optional<Attributes>> files;
+    ConfinedTree tree(reader_, caller_);
     for (const InodeId id : query.inodes) {
-      const Result<Inode> inode = reader_.get_inode(id);
+      const Result<Inode> inode = tree.get_inode(id);
       files.push_back(inode ? std::optional(inode->get_attributes()) : std::nullopt);
     }
     return files;
@@ -60,8 +73,9 @@ class QueryRunner {
     QFS_TRY(check_inode_count(query.directories.size()));
     std::vector<DirectoryPosition> positions;
     absl::flat_hash_set<InodeId> listed_directories;
+    ConfinedTree tree(reader_, caller_);
     for (const InodeId id : query.directories) {
-      const Result<Inode> start = reader_.get_inode(id);
+      const Result<Inode> start = tree.get_inode(id);
       if (!start || !start->is_directory() || start->is_orphan() ||
           !check_descriptor(*start, X_OK)) {
         continue;
@@ -74,7 +88,7 @@ class QueryRunner {
                                : find_linked_entry(reader_, directory.primary_link);
         positions.push_back({directory.get_parent(), std::string(entry ? entry->name : ""),
                              directory.get_attributes()});
-        return true;
+        return directory.id != tree.get_root();
       }));
     }
     return positions;
@@ -110,7 +124,8 @@ class QueryRunner {
                               query.is_open ? std::optional(find_session(file)) : std::nullopt));
     const uint64_t begin = std::min(query.offset, file.size);
     const uint64_t end = begin + std::min(query.size, file.size - begin);
-    const ExtentMap map = read_extent_map(reader_, file, begin, end, kMaxExtentCount);
+    const ExtentMap map =
+        read_extent_map(reader_, file, begin, end, kMaxExtentCount, caller_.is_restricted());
     FileContents contents{.attributes = file.get_attributes(), .end_offset = map.end};
     contents.extents.reserve(map.extents.size());
     for (const Extent& extent : map.extents) contents.extents.push_back(to_file_extent(extent));
@@ -144,16 +159,16 @@ class QueryRunner {
   }
 
   Result<std::vector<Replacement>> operator()(const query::ListReplacements& query) {
-    if (caller_.is_squashed) {
-      QFS_TRY(check_descriptor(QFS_TRY(reader_.get_inode(query.file)), R_OK | W_OK));
+    if (caller_.is_restricted()) {
+      QFS_TRY(check_descriptor(QFS_TRY(resolve_inode({query.file})), R_OK | W_OK));
     }
     return query.is_revoked ? read_revoked_replacements(reader_, query.file)
                             : read_replacements(reader_, query.file);
   }
 
   Result<FileLock> operator()(const query::TestLock& query) {
-    if (caller_.is_squashed) {
-      QFS_TRY(check_descriptor(QFS_TRY(reader_.get_inode(query.inode)), R_OK | W_OK));
+    if (caller_.is_restricted()) {
+      QFS_TRY(check_descriptor(QFS_TRY(resolve_inode({query.inode})), R_OK | W_OK));
     }
     return find_conflicting_lock(reader_, query.inode, query.session, query.lock)
         .value_or(FileLock{.family = query.lock.family});
@@ -164,6 +179,9 @@ class QueryRunner {
     std::erase_if(snapshots, [&](const SnapshotInfo& snapshot) {
       return snapshot.expiry_time && !query.includes_temporary;
     });
+    if (caller_.confinement) {
+      for (SnapshotInfo& snapshot : snapshots) snapshot.origin.clear();
+    }
     return snapshots;
   }
 
@@ -205,6 +223,7 @@ class QueryRunner {
 
   Result<VolumeUsage> operator()(const query::GetVolumeUsage& query) {
     const Volume volume = reader_.read_volume();
+    if (caller_.confinement) return compute_confined_usage(volume);
     const uint64_t reclaimable_bytes =
         query.measures_orphans
             ? QFS_TRY(measure_orphans(reader_))
@@ -253,7 +272,26 @@ class QueryRunner {
                            .byte_count_high = static_cast<uint64_t>(get_total_size(totals) >> 64)};
   }
 
+  Result<std::string> operator()(const query::GetSealKey&) {
+    return reader_.find_value<std::string>(Key(KeySpace::seal_key)).value_or("");
+  }
+
  private:
+  // Shows the totals of the credential's directory, and of the volume only the free space.
+  Result<VolumeUsage> compute_confined_usage(const Volume& volume) {
+    const InodeId root = ConfinedTree(reader_, caller_).get_root();
+    if (root == InodeId{}) return ErrorCode::stale_inode;
+    const Totals totals = QFS_TRY(compute_attributed_totals(reader_, root));
+    const auto size =
+        static_cast<uint64_t>(std::min<__uint128_t>(get_total_size(totals), INT64_MAX));
+    const uint64_t free_bytes =
+        volume.capacity_bytes - std::min(volume.capacity_bytes, volume.get_used_bytes());
+    return VolumeUsage{
+        .capacity_bytes = volume.capacity_bytes == 0 ? 0 : size + free_bytes,
+        .live_bytes = size,
+        .inode_count = static_cast<uint64_t>(totals.file_count + totals.directory_count) + 1};
+  }
+
   Result<Inode> resolve_inode(const Location& location) {
     return resolve_location(reader_, caller_, location);
   }
@@ -291,6 +329,10 @@ class QueryRunner {
 };
 
 }  // namespace
+
+bool is_confined_query(const Query& query) {
+  return std::visit([]<typename T>(const T&) { return ConfinedQuery<T>; }, query);
+}
 
 Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
                               PathCache* path_cache, const SessionClaim& claim) {

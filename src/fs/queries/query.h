@@ -12,8 +12,12 @@ namespace quorumfs::fs {
 constexpr uint32_t kMaxDirectoryPageSize = 4096;  // Entries in a DirectoryPage.
 constexpr uint32_t kMaxExtentCount = 512;         // Extents in a FileContents.
 
-// `caller` and `query` may be untrusted. Attaches no chunk slices. `path_cache` is that of the
-// Applier of the tree, if it has one. With a `claim`, `source` must hold the sessions' records.
+// True if run_query enforces Caller::confinement for `query`. Any other must be refused.
+bool is_confined_query(const Query& query);
+
+// `caller` and `query` may be untrusted. Attaches no chunk slices, and gives seals no token.
+// `path_cache` is that of the Applier of the tree, if it has one. With a `claim`, `source` must
+// hold the sessions' records.
 Result<QueryAnswer> run_query(btree::RecordSource& source, const Caller& caller, const Query& query,
                               PathCache* path_cache = nullptr, const SessionClaim& claim = {});
 

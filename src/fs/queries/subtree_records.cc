@@ -32,7 +32,7 @@ class RecordCollector {
   RecordCollector(Reader& reader, const Caller& caller) : reader_(reader), caller_(caller) {}
 
   Result<SubtreeRecords> collect_records(const query::ReadSubtree& query) {
-    const Inode directory = QFS_TRY(reader_.get_inode(query.directory));
+    const Inode directory = QFS_TRY(resolve_location(reader_, caller_, {query.directory}));
     if (!is_listable(directory)) return ErrorCode::access_denied;
     add_inode(directory);
     add_entries(directory.id, query.begin_hash);

@@ -89,7 +89,10 @@ struct RunFollowUp {
 
 // Propose it only when every master supports `version`.
 struct RaiseSemanticsVersion {
+  static constexpr size_t kMinFieldCount = 1;
+
   uint32_t version = 0;
+  std::string seal_key;  // From kConfinementSemanticsVersion on. The volume keeps the first.
 };
 
 // Creates or deletes one snapshot, if that is due at the time of the transaction.

@@ -15,7 +15,7 @@ Extent Extent::clip_to_range(uint64_t range_begin, uint64_t range_end) const {
   const auto skipped_size = static_cast<uint32_t>(clipped_begin - get_begin());
   const auto size = static_cast<uint32_t>(clipped.end - clipped_begin);
   if (const ChunkRange* range = get_chunk_range()) {
-    clipped.value.data = ChunkRange{range->chunk, range->offset + skipped_size, size};
+    clipped.value.data = range->with_bounds(range->offset + skipped_size, size);
   } else {
     clipped.value.data = get_inline_data()->substr(skipped_size, size);
   }
@@ -52,7 +52,7 @@ ExtentList list_extent_records(Reader& reader, const Inode& file, uint64_t begin
 }
 
 ExtentMap read_extent_map(Reader& reader, const Inode& file, uint64_t begin, uint64_t end,
-                          size_t max_count) {
+                          size_t max_count, bool bounds_seals) {
   const PunchList punches = read_pending_punches(reader, file);
   // An extent that overlaps hidden records makes up a map of its own.
   const PendingPunch* overwrite = nullptr;
@@ -67,7 +67,12 @@ ExtentMap read_extent_map(Reader& reader, const Inode& file, uint64_t begin, uin
           : list_extent_records(reader, file, begin, end, max_count);
   ExtentMap map{.end = records.size() == max_count ? std::min(records.back().end, end) : end};
   for (const Extent& extent : records) {
-    if (!is_extent_hidden(extent, punches)) map.extents.push_back(extent.clip_to_range(begin, end));
+    if (is_extent_hidden(extent, punches)) continue;
+    Extent& clipped = map.extents.emplace_back(extent.clip_to_range(begin, end));
+    const ChunkRange* range = extent.get_chunk_range();
+    if (bounds_seals && range != nullptr && range->size < range->chunk.logical_size) {
+      std::get<ChunkRange>(clipped.value.data).seal = {range->offset, range->offset + range->size};
+    }
   }
   return map;
 }

@@ -58,8 +58,10 @@ struct ExtentMap {
   uint64_t end = 0;    // May be below the requested end, as after `max_count` records.
 };
 
+// With `bounds_seals`, each extent that covers a part of its chunk gets a seal without a token,
+// whose bounds are those of the extent before it is clipped.
 ExtentMap read_extent_map(Reader& reader, const Inode& file, uint64_t begin, uint64_t end,
-                          size_t max_count);
+                          size_t max_count, bool bounds_seals = false);
 
 // SEEK_HOLE or SEEK_DATA. After a bounded number of records it answers with kPartialSeekFlag.
 Result<uint64_t> seek_extent(Reader& reader, const Inode& file, uint64_t offset, bool seeks_hole);

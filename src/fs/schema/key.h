@@ -25,6 +25,7 @@ enum class KeySpace : uint8_t {
   pending_attribution,  // inode -> a change of a file with many links
   window_node,          // instance -> WindowNodeRecord
   claim,                // first inode, whether it is a block -> Claim
+  seal_key,             // -> the key of chunk/range_seal.h
   inode = 16,           // inode, InodePart, ...
 
   // Only full copies need these.
@@ -46,14 +47,15 @@ enum class KeySpace : uint8_t {
 };
 
 enum class InodePart : uint8_t {
-  attributes,  // -> Inode
-  quota,       // -> Quota
-  link,        // directory, entry offset: each link but the primary one
-  symlink,     // part -> blob of the target
-  xattr,       // name, part -> blob of the value
-  punches,     // -> PendingPunch list
-  entry,       // name hash -> EntryBucket
-  extent,      // end offset -> ExtentValue
+  attributes,        // -> Inode
+  quota,             // -> Quota
+  link,              // directory, entry offset: each link but the primary one
+  symlink,           // part -> blob of the target
+  xattr,             // name, part -> blob of the value
+  punches,           // -> PendingPunch list
+  entry,             // name hash -> EntryBucket
+  extent,            // end offset -> ExtentValue
+  former_ancestors,  // -> the highest directories above an open orphan. See confined_tree.h.
 };
 
 enum class SessionPart : uint8_t {

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "fs/schema/confined_tree.h"
 #include "fs/schema/permissions.h"
 
 namespace quorumfs::fs {
@@ -32,11 +33,10 @@ struct LastComponent {
   std::string_view name;
 };
 
-Result<LastComponent> walk_to_last_component(Reader& reader, const Caller& caller,
-                                             const Location& location) {
-  std::string_view path = location.path;
+Result<LastComponent> walk_to_last_component(Reader& reader, const Caller& caller, InodeId base,
+                                             std::string_view path) {
   if (path.size() > kMaxPathSize) return ErrorCode::name_too_long;
-  Binding parent = QFS_TRY(reader.get_binding(location.base));
+  Binding parent = QFS_TRY(reader.get_binding(base));
   while (true) {
     const std::string_view name = take_component(path);
     if (path.empty()) return LastComponent{parent, name};
@@ -49,16 +49,74 @@ Result<LastComponent> walk_to_last_component(Reader& reader, const Caller& calle
   }
 }
 
-}  // namespace
-
-Result<Inode> resolve_location(Reader& reader, const Caller& caller, const Location& location) {
-  if (location.path.empty()) return reader.get_inode(location.base);
-  const auto [parent, name] = QFS_TRY(walk_to_last_component(reader, caller, location));
+Result<Inode> resolve_path(Reader& reader, const Caller& caller, PathCursor cursor) {
+  if (cursor.remainder.empty()) return reader.get_inode(cursor.directory);
+  const auto [parent, name] =
+      QFS_TRY(walk_to_last_component(reader, caller, cursor.directory, cursor.remainder));
   return resolve_component(reader, caller, parent, name);
 }
 
+bool has_parent_component(std::string_view path) {
+  while (!path.empty()) {
+    if (take_component(path) == "..") return true;
+  }
+  return false;
+}
+
+// Resolves the components of `location` that could leave `tree`. The result either starts in the
+// tree and only descends, or is one of its ancestors and has no remainder.
+Result<PathCursor> enter_tree(Reader& reader, const Caller& caller, ConfinedTree& tree,
+                              const Location& location) {
+  if (location.path.size() > kMaxPathSize) return ErrorCode::name_too_long;
+  PathCursor cursor{location.base, location.path};
+  auto& [directory, remainder] = cursor;
+  if (!tree.is_ancestor(directory)) QFS_TRY(tree.get_inode(directory));
+  while (!remainder.empty() && (tree.is_ancestor(directory) || has_parent_component(remainder))) {
+    const std::string_view name = take_component(remainder);
+    if (name.empty()) break;
+    if (tree.is_ancestor(directory)) {
+      directory = QFS_TRY(tree.resolve_in_ancestor(directory, name));
+      continue;
+    }
+    const Binding parent = QFS_TRY(reader.get_binding(directory));
+    directory = QFS_TRY(resolve_component(reader, caller, parent, name)).id;
+    // A removed directory may be reachable without its parent.
+    if (name == ".." && !tree.is_ancestor(directory)) QFS_TRY(tree.get_inode(directory));
+  }
+  return cursor;
+}
+
+Result<PathCursor> confine_location(Reader& reader, const Caller& caller,
+                                    const Location& location) {
+  if (!caller.confinement) return PathCursor{location.base, location.path};
+  ConfinedTree tree(reader, caller);
+  Result<PathCursor> cursor = enter_tree(reader, caller, tree, location);
+  if (cursor && tree.is_ancestor(cursor->directory)) return tree.make_outside_error();
+  return cursor;
+}
+
+}  // namespace
+
+Result<Inode> resolve_location(Reader& reader, const Caller& caller, const Location& location) {
+  return resolve_path(reader, caller, QFS_TRY(confine_location(reader, caller, location)));
+}
+
+Result<Inode> resolve_visible_location(Reader& reader, const Caller& caller,
+                                       const Location& location) {
+  if (!caller.confinement) return resolve_path(reader, caller, {location.base, location.path});
+  ConfinedTree tree(reader, caller);
+  const PathCursor cursor = QFS_TRY(enter_tree(reader, caller, tree, location));
+  if (!tree.is_ancestor(cursor.directory)) return resolve_path(reader, caller, cursor);
+  return Inode{.id = cursor.directory,
+               .mode = S_IFDIR | S_IXUSR | S_IXGRP | S_IXOTH,
+               .link_count = 1,
+               .directory = DirectoryState()};
+}
+
+// A confined caller's own directory has no name, like the root.
 Result<ResolvedName> resolve_name(Reader& reader, const Caller& caller, const Location& location) {
-  const auto [binding, name] = QFS_TRY(walk_to_last_component(reader, caller, location));
+  const auto [base, path] = QFS_TRY(confine_location(reader, caller, location));
+  const auto [binding, name] = QFS_TRY(walk_to_last_component(reader, caller, base, path));
   // Both are read before either is checked, so that their misses load together.
   const Result<Inode> parent = reader.get_inode(binding.inode);
   const Result<Inode> child = resolve_component(reader, caller, binding, name);

@@ -4,7 +4,15 @@
 
 namespace quorumfs::fs {
 
+// It and resolve_name enforce the confinement of `caller`: a base outside it gives stale_inode, and
+// a path that leaves it access_denied.
 Result<Inode> resolve_location(Reader& reader, const Caller& caller, const Location& location);
+
+// The same, but it also accepts the directories above a confined caller's own, so that a client can
+// resolve a path name by name. Such an Inode has only its number, and a mode that permits
+// searching.
+Result<Inode> resolve_visible_location(Reader& reader, const Caller& caller,
+                                       const Location& location);
 
 // The last component of a path.
 struct ResolvedName {

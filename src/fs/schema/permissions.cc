@@ -34,15 +34,23 @@ Status check_access(Reader& reader, const Caller& caller, const Binding& file,
   return {};
 }
 
-uint32_t read_squashed_access(Reader& reader, const Inode& file) {
-  const bool reads_acl = file.has_access_acl && file.uid == 0;
+uint32_t read_squashed_access(Reader& reader, const Inode& file,
+                              const std::optional<Confinement>& confinement) {
+  const bool reads_acl = file.has_access_acl &&
+                         (file.uid == 0 || (confinement && !confinement->contains_uid(file.uid)));
   return get_squashed_access(file.get_permissions(),
-                             reads_acl ? read_acl(reader, file.id, kAccessAclName) : Acl());
+                             reads_acl ? read_acl(reader, file.id, kAccessAclName) : Acl(),
+                             confinement);
 }
 
 Status check_open_access(Reader& reader, const Caller& caller, SessionId session, const Inode& file,
                          uint32_t access_mask) {
-  if (!caller.is_squashed || (read_squashed_access(reader, file) & access_mask) != 0) return {};
+  if (!caller.is_squashed ||
+      (read_squashed_access(reader, file, caller.confinement) & access_mask) != 0) {
+    return {};
+  }
+  // A revocation does not show that a uid in the range had access before it.
+  if (caller.confinement && caller.confinement->has_uid_range()) return ErrorCode::access_denied;
   const Txid revocation_txid = file.get_revocation_txid(access_mask);
   if (revocation_txid == 0) return ErrorCode::access_denied;
   const std::optional<Txid> open_txid = find_earliest_open(reader, session, file);

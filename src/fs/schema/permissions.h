@@ -20,7 +20,8 @@ inline Status check_access(Reader& reader, const Caller& caller, const Inode& fi
 }
 
 // Returns the limit of a credential that does not allow root.
-uint32_t read_squashed_access(Reader& reader, const Inode& file);
+uint32_t read_squashed_access(Reader& reader, const Inode& file,
+                              const std::optional<Confinement>& confinement = {});
 
 // The check of a request through a descriptor, whose permissions were checked when it was opened.
 // Succeeds if the credential could have opened `file` for any one bit of `access_mask`: now, or

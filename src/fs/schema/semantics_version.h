@@ -9,6 +9,9 @@ namespace quorumfs::fs {
 // The newest rules that this build can apply. The first entry of a new volume selects them.
 constexpr uint32_t kMaxSemanticsVersion = 4;
 
+// Confined credentials and sealed ranges need it.
+constexpr uint32_t kConfinementSemanticsVersion = 4;
+
 // Fails with version_mismatch if `version` exceeds kMaxSemanticsVersion.
 Status check_semantics_version(uint32_t version);
 

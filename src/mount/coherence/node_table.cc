@@ -40,7 +40,7 @@ NodeTable::NodeTable(const Node& root, SavedNodeSlots* saved) : root_(root), sav
 
 uint64_t NodeTable::acquire_id(const Node& node) {
   const uint64_t inode = to_underlying(node.inode);
-  if (node.has_own_id()) return inode;
+  if (node.has_own_id()) return node == root_ ? to_underlying(kRootInode) : inode;
   Node base = node;
   base.inode = InodeId{inode & ~kLowHalfMask};
   const auto [entry, is_new] = slot_numbers_.try_emplace(base);

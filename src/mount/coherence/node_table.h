@@ -60,12 +60,14 @@ struct SavedNodeSlots {
 };
 
 // Maps nodes to the kernel's node IDs. The ID of a live file is its inode number, which needs no
-// state. Other nodes share a reference-counted slot for each view, so memory does not grow with the
-// number of files that the kernel caches.
+// state, but that of the mount's root is always 1. Other nodes share a reference-counted slot for
+// each view, so memory does not grow with the number of files that the kernel caches.
 class NodeTable {
  public:
   // Takes over the slots in `saved`, for which the kernel may still have node IDs, and updates it.
   explicit NodeTable(const Node& root, SavedNodeSlots* saved = nullptr);
+
+  const Node& get_root() const { return root_; }
 
   // Counts one kernel reference to `node`.
   uint64_t acquire_id(const Node& node);

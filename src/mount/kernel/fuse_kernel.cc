@@ -124,11 +124,11 @@ uint64_t read_inode_number(const FileDescriptor& file) {
 
 // Looks up the node ID in a directory whose name is too long for any file. A lookup in the root
 // needs the root's lock unless its entry is cached, and the holder may be waiting for this one.
-Result<std::vector<FileDescriptor>> open_by_name(const FileDescriptor& root, uint64_t node_id,
-                                                 int flags) {
+Result<std::vector<FileDescriptor>> open_by_name(const FileDescriptor& root, InodeId root_inode,
+                                                 uint64_t node_id, int flags) {
   const std::string name = fmt::format("{:0{}}/{}", 0, NAME_MAX + 1, node_id);
   std::vector<FileDescriptor> files;
-  if (read_inode_number(root) != FUSE_ROOT_ID ||
+  if (read_inode_number(root) != to_underlying(root_inode) ||
       !files.emplace_back(openat(root.get(), name.c_str(), flags | O_CLOEXEC)).is_open()) {
     return make_error(ErrorCode::io_error,
                       "cannot update the kernel's file size without CAP_SYS_ADMIN, the caller's "
@@ -167,11 +167,13 @@ class FuseKernel::RoleScope {
   FuseKernel& kernel_;
 };
 
-FuseKernel::FuseKernel(EventLoop& loop, int device, dev_t device_number, std::string mount_point)
+FuseKernel::FuseKernel(EventLoop& loop, int device, dev_t device_number, std::string mount_point,
+                       InodeId root)
     : loop_(loop),
       device_(device),
       device_number_(device_number),
       mount_point_(std::move(mount_point)),
+      root_(root),
       can_observe_callers_(has_own_proc_filesystem()),
       has_hidden_threads_(!read_thread_state(/*thread_id=*/1)),
       threads_("fuse-notify", kMaxThreadCount),
@@ -283,7 +285,7 @@ Result<std::vector<FileDescriptor>> FuseKernel::open_files(int device, uint64_t 
   }
   Result<FileDescriptor> root = open_detached_root(device);
   if (!root) root = open_mount_root(mount_point_, device_number_);
-  return open_by_name(*root, node_id, flags);
+  return open_by_name(*root, root_, node_id, flags);
 }
 
 Task<> FuseKernel::cache_node_directory() { std::ignore = co_await read_size(/*node_id=*/0, {}); }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 
+#include "base/ids.h"
 #include "io/event_loop.h"
 #include "mount/kernel/kernel.h"
 #include "mount/kernel/saved_permissions.h"
@@ -17,8 +18,9 @@ namespace quorumfs::mount {
 class FuseKernel final : public Kernel {
  public:
   // `device_number` is the filesystem's st_dev.
-  // Only an unprivileged daemon uses `mount_point`.
-  FuseKernel(EventLoop& loop, int device, dev_t device_number, std::string mount_point);
+  // Only an unprivileged daemon uses `mount_point` and `root`, the inode that is mounted there.
+  FuseKernel(EventLoop& loop, int device, dev_t device_number, std::string mount_point,
+             InodeId root);
 
   // An unprivileged daemon calls it once its mount is attached. See open_by_name.
   Task<> cache_node_directory();
@@ -75,6 +77,7 @@ class FuseKernel final : public Kernel {
   const int device_;
   const dev_t device_number_;
   const std::string mount_point_;
+  const InodeId root_;
   const bool can_observe_callers_;
   const bool has_hidden_threads_;           // As with the hidepid option of /proc.
   std::atomic<bool> is_privileged_ = true;  // Until an open shows otherwise.

@@ -28,10 +28,10 @@ bool write_notification(int device, fuse_notify_code code, Body body, std::span<
   return writev(device, pieces, std::size(pieces)) >= 0;
 }
 
-void expire_entries(int device, InodeId directory, std::span<std::string> names) {
+void expire_entries(int device, uint64_t node_id, std::span<std::string> names) {
   for (std::string& name : names) {
-    const fuse_notify_inval_entry_out body{to_underlying(directory),
-                                           static_cast<uint32_t>(name.size()), FUSE_EXPIRE_ONLY};
+    const fuse_notify_inval_entry_out body{node_id, static_cast<uint32_t>(name.size()),
+                                           FUSE_EXPIRE_ONLY};
     write_notification(device, FUSE_NOTIFY_INVAL_ENTRY, body, {name.data(), name.size() + 1});
   }
 }
@@ -39,18 +39,23 @@ void expire_entries(int device, InodeId directory, std::span<std::string> names)
 }  // namespace
 
 FuseMetadataKernel::FuseMetadataKernel(EventLoop& loop, int device,
-                                       std::span<const char> init_request)
+                                       std::span<const char> init_request, InodeId root)
     : loop_(loop),
       device_(device),
       init_request_(init_request),
+      root_(root),
       can_observe_callers_(has_own_proc_filesystem()),
       threads_("fuse-expire", kMaxThreadCount) {
   QFS_ASSERT(init_request.size() >= sizeof(fuse_in_header) + sizeof(fuse_init_in));
 }
 
+uint64_t FuseMetadataKernel::get_node_id(InodeId inode) const {
+  return inode == root_ ? FUSE_ROOT_ID : to_underlying(inode);
+}
+
 bool FuseMetadataKernel::invalidate_attributes(InodeId inode) {
   return write_notification(device_, FUSE_NOTIFY_INVAL_INODE,
-                            fuse_notify_inval_inode_out{to_underlying(inode), -1, 0});
+                            fuse_notify_inval_inode_out{get_node_id(inode), -1, 0});
 }
 
 bool FuseMetadataKernel::can_expire_entries() const {
@@ -71,7 +76,7 @@ MetadataKernel::LockProbe FuseMetadataKernel::start_entry_expiry(InodeId directo
     std::packaged_task<void()> expiry([&] {
       thread_local const int device = isolate_descriptors(device_);
       *thread_id = gettid();
-      expire_entries(device, directory, names);
+      expire_entries(device, get_node_id(directory), names);
     });
     const std::future<void> completion = expiry.get_future();
     isolated_thread.submit_job(std::move(expiry));

@@ -10,7 +10,7 @@ namespace quorumfs::mount {
 class FuseMetadataKernel final : public MetadataKernel {
  public:
   // `init_request` has the bytes of the kernel's FUSE_INIT before any other request is answered.
-  FuseMetadataKernel(EventLoop& loop, int device, std::span<const char> init_request);
+  FuseMetadataKernel(EventLoop& loop, int device, std::span<const char> init_request, InodeId root);
 
   bool invalidate_attributes(InodeId inode) override;
   bool can_expire_entries() const override;
@@ -23,9 +23,12 @@ class FuseMetadataKernel final : public MetadataKernel {
   Task<DirectoryCall> classify_directory_call(pid_t thread_id) override;
 
  private:
+  uint64_t get_node_id(InodeId inode) const;
+
   EventLoop& loop_;
   const int device_;
   const std::span<const char> init_request_;
+  const InodeId root_;  // Of the mount.
   const bool can_observe_callers_;
   WorkerPool threads_;
 };

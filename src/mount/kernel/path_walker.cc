@@ -136,7 +136,7 @@ Result<FileDescriptor> PathWalker::open_root() const {
   Result<FileDescriptor> detached_root = open_detached_root(isolate_descriptors(device_));
   if (detached_root) return detached_root;
   FileDescriptor root(open(mount_point_.c_str(), O_PATH | O_CLOEXEC));
-  if (read_inode_number(root.get(), "", device_number_) != to_underlying(kRootInode)) {
+  if (read_inode_number(root.get(), "", device_number_) != to_underlying(root_)) {
     return ErrorCode::not_found;
   }
   return root;

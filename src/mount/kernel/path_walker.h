@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "io/event_loop.h"
 #include "mount/kernel/kernel.h"
 
@@ -25,12 +26,15 @@ class PathWalker {
     failed,
   };
 
-  // `device_number` is the filesystem's st_dev. Only an unprivileged daemon uses `mount_point`.
-  PathWalker(EventLoop& loop, int device, dev_t device_number, std::string mount_point)
+  // `device_number` is the filesystem's st_dev. Only an unprivileged daemon uses `mount_point` and
+  // `root`, the inode that is mounted there.
+  PathWalker(EventLoop& loop, int device, dev_t device_number, std::string mount_point,
+             InodeId root)
       : loop_(loop),
         device_(device),
         device_number_(device_number),
-        mount_point_(std::move(mount_point)) {}
+        mount_point_(std::move(mount_point)),
+        root_(root) {}
 
   // Returns an outcome for each path. Walks run one at a time.
   Future<std::vector<Outcome>> start_walk(std::vector<Path> paths);
@@ -59,6 +63,7 @@ class PathWalker {
   const int device_;
   const dev_t device_number_;
   const std::string mount_point_;
+  const InodeId root_;
   std::atomic<pid_t> thread_id_ = kAnonymousThreadId;
   std::atomic<bool> is_walking_ = false;
   WorkerPool walk_thread_{"path-walk", 1};

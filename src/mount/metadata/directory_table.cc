@@ -64,7 +64,7 @@ bool DirectoryTable::may_have_old_parent(const Attributes& directory) {
 
 // A name can have had several directories that the kernel still references.
 std::vector<InodeId> DirectoryTable::resolve_paths(
-    std::span<const std::vector<std::string>> paths) {
+    InodeId root, std::span<const std::vector<std::string>> paths) {
   if (paths.empty()) return {};
   absl::flat_hash_map<uint64_t, std::multimap<InodeId, InodeId>> children;  // By name and parent.
   for (const std::string& name : std::views::join(paths))
@@ -75,7 +75,7 @@ std::vector<InodeId> DirectoryTable::resolve_paths(
   });
   std::vector<InodeId> results;
   for (const std::vector<std::string>& path : paths) {
-    std::vector<InodeId> level{kRootInode};
+    std::vector<InodeId> level{root};
     for (const std::string& name : path) {
       std::vector<InodeId> next_level;
       for (const InodeId parent : level) {

@@ -45,7 +45,7 @@ class DirectoryTable {
 
   // Returns the last directory of each of the kernel's `paths` from the root. It reads the whole
   // table.
-  std::vector<InodeId> resolve_paths(std::span<const std::vector<std::string>> paths);
+  std::vector<InodeId> resolve_paths(InodeId root, std::span<const std::vector<std::string>> paths);
 
   // Records that a lookup found `directory` in `parent`. Returns its unconfirmed move or null. The
   // pointer is valid until the next change of a reference count.

@@ -2,6 +2,7 @@
 // granted attributes sends no request, so only a directory whose whole path is held gets them.
 #include <sys/stat.h>
 
+#include "client/session/directory_watcher.h"
 #include "mount/metadata/metadata_grants.h"
 
 namespace quorumfs::mount {
@@ -16,7 +17,7 @@ constexpr uint64_t kMaxRefusalCount = 16;
 
 bool MetadataGrants::is_path_held(InodeId directory) {
   const InodeId top = find_held_top(directory);
-  if (top == kRootInode) return true;
+  if (top == client_.get_directory_watcher().get_root()) return true;
   if (follower_ == nullptr || !records_.contains(directory)) return false;
   for (; !follower_->hold_path(directory); directory = records_.at(directory).parent) {
     if (directory == top) return false;
@@ -30,7 +31,7 @@ InodeId MetadataGrants::find_held_top(InodeId directory) {
   for (size_t depth = 0; depth < kMaxHeldPathDepth && record && record->is_parent_current;
        ++depth) {
     const InodeId parent = record->parent;
-    if (parent == kRootInode) return parent;
+    if (parent == client_.get_directory_watcher().get_root()) return parent;
     record = find_record(parent);
     if (record != nullptr) directory = parent;
   }
@@ -66,7 +67,8 @@ bool MetadataGrants::has_subdirectory(InodeId directory) const {
 }
 
 bool MetadataGrants::try_release_path(InodeId directory) {
-  return find_held_top(directory) == kRootInode || try_end_tree_attributes(directory);
+  return find_held_top(directory) == client_.get_directory_watcher().get_root() ||
+         try_end_tree_attributes(directory);
 }
 
 // Ends the attributes of `top` and of all held directories below it.

@@ -46,7 +46,7 @@ bool follows_create(const Request& request) {
   LookupHistory::CreatedFile& file = mount.lookups.get_lookups(request.context.pid).created_file;
   const InodeId inode = request.node.inode;
   if (request.context.pid == kAnonymousThreadId) {
-    return file.inode != InodeId{} && inode != kRootInode &&
+    return file.inode != InodeId{} && inode != mount.nodes.get_root().inode &&
            !mount.cached_directories.has_directory(inode);
   }
   if (opcode == FUSE_GETATTR && std::exchange(file.has_requested_attributes, true)) file = {};

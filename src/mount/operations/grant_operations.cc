@@ -45,7 +45,9 @@ void record_request(Request& request) {
   }
   if (request.mount.grants == nullptr) return;
   request.activity.thread_id = request.context.pid;
-  request.activity.node_id = request.upcall.node_id;
+  // The root's node ID need not be its inode number, by which the grants know it.
+  request.activity.node_id =
+      request.node.has_own_id() ? to_underlying(request.node.inode) : request.upcall.node_id;
   request.activity.reads_entries =
       (opcode == FUSE_LOOKUP || opcode == FUSE_READDIR || opcode == FUSE_READDIRPLUS) &&
       !request.mount.walker.is_walking_thread(request.context.pid);

@@ -36,7 +36,8 @@ Task<Error> convert_path_timeout(const Request& request, Error error) {
 // The GETATTR of a file can also follow its creation.
 Task<Error> convert_attribute_error(const Request& request, Error error) {
   const InodeId inode = request.node.inode;
-  if (inode != kRootInode && !request.mount.cached_directories.has_directory(inode))
+  if (inode != request.mount.nodes.get_root().inode &&
+      !request.mount.cached_directories.has_directory(inode))
     co_return error;
   co_return co_await convert_path_timeout(request, std::move(error));
 }

@@ -61,7 +61,7 @@ WorkingDirectories::~WorkingDirectories() {
 
 bool WorkingDirectories::refresh_directory(InodeId directory) {
   const auto entry = directories_.find(directory);
-  if (entry == directories_.end()) return directory == kRootInode;
+  if (entry == directories_.end()) return directory == watcher_.get_root();
   entry->second.use_time = runtime_.get_time();
   return entry->second.is_shown;
 }
@@ -94,7 +94,7 @@ void WorkingDirectories::record_attributes(const Attributes& directory) {
 void WorkingDirectories::record_ancestors(InodeId inode, WorkingDirectory& directory) const {
   std::vector<Attributes> ancestors;
   for (const DirectoryPosition* position = watcher_.find_position(inode);
-       position != nullptr && position->parent != kRootInode &&
+       position != nullptr && position->parent != watcher_.get_root() &&
        ancestors.size() < kMaxAncestorCount;) {
     position = watcher_.find_position(position->parent);
     if (position != nullptr) ancestors.push_back(position->attributes);
@@ -371,7 +371,7 @@ std::vector<std::vector<DirectoryPosition>> WorkingDirectories::list_pending_pat
 // The kernel moves an entry only while no rename holds its parents, so that is like an own rename.
 void WorkingDirectories::record_resolved_path(std::span<const DirectoryPosition> path,
                                               uint64_t walk_number) {
-  Node parent{kRootInode};
+  Node parent{watcher_.get_root()};
   for (const DirectoryPosition& position : path) {
     const EntryTable::Entry entry{position.parent, position.name};
     const Node node = choose_node(entry, position.attributes.inode);
@@ -432,7 +432,7 @@ Task<> WorkingDirectories::run_mount_scans() {
   while (true) {
     const MonotonicTime start_time = runtime_.get_time();
     const std::vector<PathWalker::Path> paths = co_await walker_.start_mount_scan();
-    mount_points_ = cached_directories_.resolve_paths(paths);
+    mount_points_ = cached_directories_.resolve_paths(watcher_.get_root(), paths);
     if (!mount_points_.empty()) request_scan();
     co_await runtime_.sleep_for(kScanInterval);
     if (paths.empty() && last_lookup_time_ + kScanInterval < start_time)

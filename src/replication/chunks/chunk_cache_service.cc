@@ -27,7 +27,7 @@ class CacheChunkService final : public ChunkService {
                      },
                  .on_read = [this](const ChunkRange& range) { disk_cache_.record_read(range); }}) {
     environment.server.add_request_handler<WarmChunkRequest>(
-        kAllRoles, [this](const PeerIdentity&, WarmChunkRequest request) {
+        kAllCredentials, [this](const PeerIdentity&, WarmChunkRequest request) {
           return warm_chunk(request.chunk);
         });
   }
@@ -36,6 +36,10 @@ class CacheChunkService final : public ChunkService {
 
   Task<Result<ChunkSlice>> read_slice(ChunkRange range) override {
     return reader_.read_slice(range);
+  }
+
+  Task<> report_read_progress(const PeerIdentity& client) override {
+    return reader_.report_progress(client);
   }
 
   void append_metrics(std::vector<Metric>& metrics) const override {
@@ -51,8 +55,7 @@ class CacheChunkService final : public ChunkService {
     progress.repaired_count += totals.damaged_count;
   }
 
- private:
-  Task<Result<CachePlacement>> warm_chunk(ChunkReference chunk) {
+  Task<Result<CachePlacement>> warm_chunk(ChunkReference chunk) override {
     disk_cache_.suspend_protection();
     // This verifies a stored copy, but inserts nothing after a memory hit or if the disk is behind.
     const Buffer encoded =
@@ -73,6 +76,7 @@ class CacheChunkService final : public ChunkService {
                          chunk.stored_size);
   }
 
+ private:
   std::vector<NodeDescriptor> list_sources() const {
     std::vector<NodeDescriptor> sources = options_.get_sources();
     std::erase_if(sources, [&](const NodeDescriptor& node) { return node.id == options_.self; });

@@ -43,11 +43,11 @@ ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local
       large_fetch_budget_(kMaxLoadingSize),
       small_fetch_budget_(kMaxSmallFetchingSize) {
   environment.server.add_data_handler<ReadChunkRequest>(
-      kAllRoles, [this](const PeerIdentity& peer, ReadChunkRequest request) {
+      kAllCredentials, [this](const PeerIdentity& peer, ReadChunkRequest request) {
         return serve_request(peer, read_slice(request.range));
       });
   environment.server.add_data_handler<ReadSmallChunksRequest>(
-      kAllRoles, [this](const PeerIdentity& peer, ReadSmallChunksRequest request) {
+      kAllCredentials, [this](const PeerIdentity& peer, ReadSmallChunksRequest request) {
         return serve_request(peer, read_small_chunks(std::move(request)));
       });
   environment.server.add_data_handler<FetchChunkRequest>(
@@ -59,11 +59,15 @@ ChunkReader::ChunkReader(ChunkEnvironment environment, chunk::ChunkSource& local
 template <typename T>
 Task<T> ChunkReader::serve_request(const PeerIdentity& peer, Task<T> read) {
   TaskScope reporter;
-  reporter.spawn(server_.report_queue_progress(peer, [this] { return get_stall_time(); }));
+  reporter.spawn(report_progress(peer));
   const MonotonicTime start_time = runtime_.get_time();
   T result = co_await read;
   if (result) options_.on_served(runtime_.get_time() - start_time);
   co_return result;
+}
+
+Task<> ChunkReader::report_progress(const PeerIdentity& peer) {
+  return server_.report_queue_progress(peer, [this] { return get_stall_time(); });
 }
 
 // An idle disk does not explain the wait of a read.

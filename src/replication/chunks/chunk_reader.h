@@ -46,6 +46,8 @@ class ChunkReader {
   // See ChunkService::read_slice.
   Task<Result<ChunkSlice>> read_slice(ChunkRange range);
 
+  Task<> report_progress(const PeerIdentity& peer);
+
   // Returns the encoded and verified chunk.
   Task<Result<Buffer>> read_chunk(FetchChunkRequest request);
 

@@ -85,6 +85,10 @@ class FullChunkReplica final : public MasterChunkReplica {
     return reader_.read_slice(range);
   }
 
+  Task<> report_read_progress(const PeerIdentity& client) override {
+    return reader_.report_progress(client);
+  }
+
   void append_metrics(std::vector<Metric>& metrics) const override {
     reader_.append_metrics(metrics);
     metrics.emplace_back("chunk_writes_total", write_count_);

@@ -56,6 +56,14 @@ class ChunkService {
   // with not_found if no node has the chunk, as after it was freed.
   virtual Task<Result<ChunkSlice>> read_slice(ChunkRange range) = 0;
 
+  // Spawn it beside read_slice for a request from `client`. See RpcServer::report_queue_progress.
+  virtual Task<> report_read_progress(const PeerIdentity& client) = 0;
+
+  // See WarmChunkRequest.
+  virtual Task<Result<CachePlacement>> warm_chunk(ChunkReference /*chunk*/) {
+    co_return make_error(ErrorCode::not_supported, "the node is not a cache");
+  }
+
   virtual void append_metrics(std::vector<Metric>& metrics) const = 0;
 
   // Reports a served mutation or query. Backfill and scrub slow down when they delay those.

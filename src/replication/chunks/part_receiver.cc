@@ -9,7 +9,7 @@ namespace quorumfs::replication {
 PartReceiver::PartReceiver(Runtime& runtime, RpcServer& server) : runtime_(runtime) {
   // Unlike a message handler, it starts after the handlers of the earlier requests.
   server.add_request_handler<chunk::ChunkPartMessage>(
-      kAllRoles, std::bind_front(&PartReceiver::append_part, this));
+      kAllCredentials, std::bind_front(&PartReceiver::append_part, this));
 }
 
 std::shared_ptr<chunk::ArrivingChunk> PartReceiver::receive_chunk(const PeerIdentity& peer,

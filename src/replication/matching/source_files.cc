@@ -1,5 +1,6 @@
 #include "replication/matching/source_files.h"
 
+#include "fs/schema/confined_tree.h"
 #include "fs/schema/extents.h"
 #include "fs/schema/path_resolution.h"
 #include "fs/schema/permissions.h"
@@ -12,15 +13,16 @@ constexpr uint64_t kMaxTotalChunkSize = 16 * kMiB;
 
 Status check_source(fs::Reader& reader, const WriteOrigin& origin, const fs::Inode& file) {
   if (!file.is_regular() || file.is_orphan()) return ErrorCode::not_found;
-  // Each reader of the new file can fetch the source's chunks whole.
+  // A squashed reader of the new file would learn from its extents that the source has these bytes.
   if ((fs::read_squashed_access(reader, file) & R_OK) == 0) return ErrorCode::access_denied;
   Caller caller = origin.destination.caller;
   caller.is_checked_by_host = false;  // The host has checked only the destination.
   QFS_TRY(fs::check_access(reader, caller, file, R_OK));
+  const InodeId root = fs::ConfinedTree(reader, caller).get_root();
   bool is_reachable = false;
   QFS_TRY(fs::visit_ancestors(reader, file.get_parent(), [&](const fs::Inode& directory) {
     if (!fs::check_access(reader, caller, directory, X_OK)) return false;
-    is_reachable = directory.id == origin.root;
+    is_reachable = directory.id == root;
     return !is_reachable;
   }));
   return is_reachable ? Status() : ErrorCode::access_denied;

@@ -9,8 +9,13 @@ namespace quorumfs::replication {
 
 struct WriteOrigin {
   fs::DataDestination destination;
-  uint64_t owner = 0;         // See fs::compute_owner.
-  InodeId root = kRootInode;  // The directory to which the credential is confined.
+  uint64_t owner = 0;  // See fs::compute_owner.
+
+  // Of the anchors. Each directory to which a credential is confined has its own.
+  uint64_t get_salt() const {
+    const std::optional<Confinement>& confinement = destination.caller.confinement;
+    return confinement ? compute_checksum(confinement->path) : 1;
+  }
 };
 
 // Returns the extents in chunks that overlap [begin, end) of `file`, whole and without their bytes.

@@ -47,7 +47,7 @@ fs::MatchedData describe_matches(const MatchList& matches, uint64_t membership_e
 // With this salt, the index does not show a confined credential what others have written.
 ScannedData scan_data(Buffer bytes, const WriteOrigin& origin) {
   ScannedData data{std::move(bytes)};
-  data.anchors = find_anchors(data.bytes.view(), to_underlying(origin.root));
+  data.anchors = find_anchors(data.bytes.view(), origin.get_salt());
   data.indexed_anchors =
       select_indexed_anchors(data.anchors, origin.destination.offset.value_or(0) == 0);
   return data;
@@ -199,7 +199,7 @@ Task<bool> WriteMatcher::try_source(Search& search, Candidate candidate, MatchLi
   co_await read_extents(search, extents);
   matches = co_await chunk::process_bytes(runtime_, end - begin,
                                           [list = matches, extents, anchors = search.data.anchors,
-                                           salt = to_underlying(search.origin.root)]() mutable {
+                                           salt = search.origin.get_salt()]() mutable {
                                             list.search_bytes(extents, anchors, salt);
                                             return std::move(list);
                                           });
