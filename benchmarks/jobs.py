@@ -21,6 +21,15 @@ from harness import BINARY, Cluster, run_command, wait_until
 from harness.bench import add_mount_options_argument, create_argument_parser, open_cluster
 from harness.command import Argument
 from harness.process import get_cpu_seconds
+from harness.program_trees import (
+    GAME_COMMAND,
+    GIT_COMMAND,
+    create_game_tree,
+    create_include_tree,
+    create_repository_tree,
+    get_compiler_command,
+    is_game_installed,
+)
 from harness.source_tree import (
     SourceTree,
     create_header_tree,
@@ -30,8 +39,9 @@ from harness.source_tree import (
 from harness.upcalls import UpcallCounter
 
 # The delay between writing a tree and the job that reads it, so that the tree counts as unchanging.
-SETTLE_SECONDS = 1
+SETTLE_SECONDS = 3
 COMMAND_TIMEOUT_SECONDS = 3600
+RUNS = ("first", "again")
 
 
 class Filesystem:
@@ -43,6 +53,7 @@ class Filesystem:
         self.cluster = cluster
         self.upcalls = UpcallCounter()
         self.stages_changes = False
+        self.reader_prefix: list[Argument] = []  # Of each command that reads a published tree.
 
     def wait_for_changes(self) -> None:
         if self.stages_changes:
@@ -81,9 +92,12 @@ class Job:
         self.cluster_path = f"quorumfs:/{self.path.name}"
         self.local_path = tree.path.with_name(self.path.name)
 
-    def publish_tree(self) -> dict[str, Path]:
+    def publish_tree(
+        self, finish_tree: Callable[[Path], object] = lambda path: None
+    ) -> dict[str, Path]:
         """Writes the tree to `path`. Returns its path on each reader, which has not read it yet."""
         self.tree.copy_to(self.path)
+        finish_tree(self.path)
         marker = self.path.with_suffix(".complete")
         marker.touch()
         time.sleep(SETTLE_SECONDS)
@@ -93,6 +107,8 @@ class Job:
 
     def measure_command(self, *command: Argument, **labels: str) -> str:
         """Prints the time and the costs of `command`, with `labels`. Returns its output."""
+        if "reader" in labels:
+            command = (*self.filesystem.reader_prefix, *command)
         initial_costs = self.filesystem.read_costs()
         initial_upcalls = self.filesystem.upcalls.read_counts()
         initial_cpu_seconds = get_child_cpu_seconds()
@@ -158,7 +174,7 @@ def clone_repository(job: Job) -> None:
 def copy_out(job: Job) -> None:
     for reader, path in job.publish_tree().items():
         # The verification comes after both passes, so that the second starts at once.
-        copies = {name: job.local_path.with_suffix(f".{name}") for name in ("first", "again")}
+        copies = {name: job.local_path.with_suffix(f".{name}") for name in RUNS}
         for name, copy in copies.items():
             job.measure_command("cp", "-r", path, copy, reader=reader, run=name)
         for copy in copies.values():
@@ -177,6 +193,37 @@ def list_tree(job: Job) -> None:
         lines = job.measure_command("ls", "-lnR", path, reader=reader).splitlines()
         sizes = [int(line.split()[4]) for line in lines if line.startswith("-")]
         assert sorted(sizes) == job.tree.sizes, f"wrong sizes: path={path}"
+
+
+def check_repository(job: Job) -> None:
+    def update_index(path: Path) -> None:
+        time.sleep(1)  # Git reads each file that is not older than the index.
+        run_command(*GIT_COMMAND, "-C", path, "status")
+
+    for reader, path in job.publish_tree(update_index).items():
+        for run in RUNS:
+            command = *GIT_COMMAND, "--no-optional-locks", "-C", path, "status", "--porcelain"
+            output = job.measure_command(*command, reader=reader, run=run)
+            assert not output, f"files differ from the commit: path={path} output={output}"
+
+
+def compile_sources(job: Job) -> None:
+    expected = run_command(*get_compiler_command(job.tree.path)).stdout
+    for reader, path in job.publish_tree().items():
+        for run in RUNS:
+            output = job.measure_command(*get_compiler_command(path), reader=reader, run=run)
+            assert output == expected, f"the assembly differs: path={path}"
+
+
+def start_game(job: Job) -> None:
+    for reader, path in job.publish_tree().items():
+        for run in RUNS:
+            variables = f"HOME={job.local_path}", f"SUPERTUXKART_DATADIR={path}"
+            job.local_path.mkdir()
+            job.local_path.chmod(0o777)
+            output = job.measure_command("env", *variables, *GAME_COMMAND, reader=reader, run=run)
+            assert f"{path}/data" in output and "profile: " in output, f"no race ran: {output}"
+            shutil.rmtree(job.local_path)
 
 
 def remove_tree(job: Job) -> None:
@@ -217,7 +264,13 @@ MOUNT_JOBS: JobTable = {
     "rm": remove_tree,
 }
 CLUSTER_JOBS: JobTable = {"upload": upload_tree, "download": download_tree, "clone": clone_tree}
-JOBS = MOUNT_JOBS | CLUSTER_JOBS
+# Each has a tree of its own, which has the job's name.
+PROGRAM_JOBS: JobTable = {
+    "git-status": check_repository,
+    "compile": compile_sources,
+    "game": start_game,
+}
+JOBS = MOUNT_JOBS | PROGRAM_JOBS | CLUSTER_JOBS
 LARGE_FILE_JOBS = ["cp-in", "cp-out", "upload", "download"]
 TREES = ["headers", "uneven", "large"]
 
@@ -228,6 +281,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--trees", nargs="+", choices=TREES, default=TREES)
     parser.add_argument("--files", type=int, default=3000, help="in `headers` and in `uneven`")
     parser.add_argument("--large-file-mib", type=int, default=512)
+    parser.add_argument("--reader-uid", type=int, help="runs the readers' commands as this user")
     add_mount_options_argument(parser)
     parser.add_argument(
         "--writeback-metadata", action="store_true", help="the writer's mount has that option"
@@ -237,7 +291,12 @@ def parse_arguments() -> argparse.Namespace:
         "--readers", type=Path, nargs="+", help="that directory on other mounts; default: --writer"
     )
     arguments = parser.parse_args()
-    arguments.jobs = arguments.jobs or list(MOUNT_JOBS if arguments.writer else JOBS)
+    if not arguments.jobs:
+        arguments.jobs = list(MOUNT_JOBS | PROGRAM_JOBS if arguments.writer else JOBS)
+        if not is_game_installed():
+            arguments.jobs.remove("game")
+    if "game" in arguments.jobs and not is_game_installed():
+        parser.error("the job game needs the package supertuxkart")
     if arguments.writer and CLUSTER_JOBS.keys() & arguments.jobs:
         parser.error(f"--writer excludes the jobs {', '.join(CLUSTER_JOBS)}")
     if arguments.readers and not arguments.writer:
@@ -254,6 +313,7 @@ def mount_cluster(cluster: Cluster, options: list[str], stages_changes: bool) ->
     writer = cluster.mount_node(writer_node, *options, *writer_options).path
     readers = {
         "strict": cluster.mount_node(reader_node, *options).path,
+        "default": cluster.mount_node("slave-1", "--strict", *options).path,
         "lagging": cluster.mount_node("cache-1", *options).path,
         "writable": cluster.mount_node("cache-2", "--writable", *options).path,
     }
@@ -264,8 +324,18 @@ def mount_cluster(cluster: Cluster, options: list[str], stages_changes: bool) ->
 def create_tree(root: Path, arguments: argparse.Namespace) -> SourceTree:
     if root.name == "large":
         return create_large_file_tree(root, arguments.large_file_mib)
+    if root.name == "git-status":
+        return create_repository_tree(root, arguments.files)
+    if root.name in ("compile", "game"):
+        return create_include_tree(root) if root.name == "compile" else create_game_tree(root)
     create = create_header_tree if root.name == "headers" else create_uneven_tree
     return create(root, arguments.files)
+
+
+def uses_tree(job_name: str, tree_name: str) -> bool:
+    if job_name in PROGRAM_JOBS or tree_name in PROGRAM_JOBS:
+        return job_name == tree_name
+    return tree_name != "large" or job_name in LARGE_FILE_JOBS
 
 
 def main() -> None:
@@ -273,7 +343,10 @@ def main() -> None:
     with contextlib.ExitStack() as cleanup:
 
         def create_directory(parent: Path) -> Path:
-            return Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=parent)))
+            path = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir=parent)))
+            if arguments.reader_uid is not None:
+                path.chmod(0o1777)
+            return path
 
         scratch = create_directory(arguments.scratch_directory)
         if arguments.writer:
@@ -286,9 +359,11 @@ def main() -> None:
                 cluster, arguments.mount_options, arguments.writeback_metadata
             )
         filesystem.stages_changes = arguments.writeback_metadata
-        for tree_name in dict.fromkeys(arguments.trees):
+        if (uid := arguments.reader_uid) is not None:
+            filesystem.reader_prefix = ["setpriv", "--reuid", uid, "--regid", uid, "--clear-groups"]
+        for tree_name in dict.fromkeys([*arguments.trees, *PROGRAM_JOBS]):
             for name in dict.fromkeys(arguments.jobs):
-                if tree_name != "large" or name in LARGE_FILE_JOBS:
+                if uses_tree(name, tree_name):
                     # The masters would match an earlier job's data instead of storing it.
                     tree = create_tree(scratch / tree_name, arguments)
                     JOBS[name](Job(name, tree, filesystem))
