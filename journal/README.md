@@ -102,6 +102,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 
 - [One owner of the kernel's caches](kernel-cache-owner.md)
 - [Names and attributes in the kernel of a lagging mount](metadata-grants.md)
+- [Names and attributes in the kernel of a strict or writable mount](window-grants.md)
 - [Writing mapped pages back](mapped-pages.md)
 - [Entries that move during a walk](moving-entries.md)
 - [Working directories that another mount moves](working-directories.md)

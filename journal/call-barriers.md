@@ -18,12 +18,12 @@ the thread's previous request.
 
 | Request | Shares the barrier of the previous one if | Why |
 | --- | --- | --- |
-| LOOKUP | Always | The permission check of the directory precedes it, and attributes are never cached |
+| LOOKUP | Always | The permission check of the directory precedes it, unless its attributes are granted |
 | GETXATTR of the ACL | The kernel's stack shows `fuse_permission` | That function first sends a GETATTR |
 | GETATTR of a directory | The previous one looked it up, both stacks show `link_path_walk`, and the call's registers are equal | A component that is not the last is always followed by its permission check |
 
 A strict mount then queries without a barrier. A writable lagging mount uses its view, which the first lookup has moved to the barrier. Without
-`CAP_SYS_ADMIN` there are no stacks, and only the first rule applies. A mount that lets the kernel cache attributes must not use these rules.
+`CAP_SYS_ADMIN` there are no stacks, and only the first rule applies. No rule applies to an inode with [granted attributes](window-grants.md), and the end of any such grant ends all chains.
 
 The last rule also requires that the caller has no mount inside this one, since a walk ends at a mount point.
 

@@ -1,6 +1,6 @@
 # Kernel caching of directory entries
 
-[kernel-cache-owner.md](kernel-cache-owner.md) has replaced this design.
+[kernel-cache-owner.md](kernel-cache-owner.md) has replaced this design, and [window-grants.md](window-grants.md) caches entries on strict mounts.
 
 **Problem.** Under leases, each path component still costs an upcall. In the studio workload that made
 10.2 upcalls per operation, and [saturated the busiest daemon](mount-throughput.md).

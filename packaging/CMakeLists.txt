@@ -16,6 +16,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/quorumfs.1.gz DESTINATION ${CMAKE_INST
 install(FILES completion.bash DESTINATION share/bash-completion/completions RENAME quorumfs)
 install(FILES quorumfs@.service DESTINATION lib/systemd/system)
 install(PROGRAMS quorumfs-generator DESTINATION lib/systemd/system-generators)
+install(PROGRAMS quorumfs-sleep DESTINATION lib/systemd/system-sleep)
 install(FILES alerts.yml DESTINATION share/quorumfs)
 install(DIRECTORY ../docs ../examples ../journal ../model TYPE DOC PATTERN client EXCLUDE)
 install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md TYPE DOC)

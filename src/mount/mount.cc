@@ -16,7 +16,9 @@
 #include "mount/kernel/fuse_kernel.h"
 #include "mount/kernel/fuse_metadata_kernel.h"
 #include "mount/kernel/fuse_mount.h"
+#include "mount/operations/grant_operations.h"
 #include "mount/operations/snapshot_list.h"
+#include "mount/supervisor/aio_grant_timer.h"
 #include "mount/supervisor/client_handover.h"
 #include "mount/supervisor/descriptor_events.h"
 #include "mount/supervisor/supervisor_link.h"
@@ -127,16 +129,13 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
       resources.state->root.is_live()) {
     grants.emplace(client, metadata_kernel, resources.state->metadata_grants,
                    MetadataGrants::get_max_count(memory_limit));
-    // Their kernel inodes get the inflated size, which no reply with a timeout may replace.
-    for (const RestartState::Grant& grant : restart_state.list_grants()) {
-      grants->record_attributes({.inode = InodeId{grant.node_id}});
-    }
   }
   PermissionTable permissions(client, kernel, cache, resources.state->permissions,
                               restart_state.get_generation() > 0);
   MoveBarriers moves(loop, metadata_kernel);
   PathWalker walker(loop, resources.device.get(), resources.state->device_number,
                     options.mount_point, root_inode);
+  AioGrantTimer grant_timer(resources.grant_timer.get());
   MountState state{loop,
                    client,
                    cache,
@@ -152,6 +151,18 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
   state.is_hard = options.is_hard;
   state.staging = dynamic_cast<client::StagingClient*>(&client);
   state.saved_listings = &resources.state->listings;
+  // Its proofs need the state and the stack of each caller, and a claim before each change.
+  if (!grants && !options.stages_changes && client.get_view().get_stable_view() != nullptr &&
+      fence.is_available() && resources.state->refuses_anonymous_callers) {
+    state.window_grants.emplace(client, metadata_kernel, grant_timer,
+                                resources.state->metadata_grants, state.cached_directories,
+                                state.working_directories, root_inode);
+  }
+  // Their kernel inodes get the inflated size, which no reply with a timeout may replace.
+  for (const RestartState::Grant& grant : restart_state.list_grants()) {
+    const InodeId inode{grant.node_id};
+    record_sent_attributes(state, {inode}, {.inode = inode});
+  }
   FuseSession session(loop, state, resources, fence);
   const absl::Cleanup reject_requests = [&] { rejecter.emplace(resources.get_device()); };
 

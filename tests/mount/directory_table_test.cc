@@ -39,5 +39,23 @@ TEST(DirectoryTableTest, NextDaemonKnowsWhichLookupsMoveAnEntry) {
   EXPECT_TRUE(table.may_move_entry(InodeId{4}, {kRootInode}, "old"));
 }
 
+TEST(DirectoryTableTest, GrantedEntryIsKnownAcrossARestartUntilItMoves) {
+  const Node parent{InodeId{2}};
+  const InodeId directory{3};
+  const auto saved = std::make_unique<SavedSlots<SavedDirectory>>();
+  DirectoryTable first_table(*saved);
+  first_table.add_reference(directory, parent, "old");
+  EXPECT_FALSE(first_table.find_granted_entry(parent.inode, "old"));
+  first_table.record_entry_grant(directory, MonotonicTime(1s));
+
+  DirectoryTable table(*saved);
+  table.add_reference(directory, parent, "old");
+  EXPECT_EQ(table.find_granted_entry(parent.inode, "old").value().directory, directory);
+  EXPECT_TRUE(table.has_had_entry_grant(directory));
+  table.add_reference(directory, parent, "new");
+  EXPECT_FALSE(table.find_granted_entry(parent.inode, "old"));
+  EXPECT_FALSE(table.has_had_entry_grant(directory));
+}
+
 }  // namespace
 }  // namespace quorumfs::mount

@@ -43,10 +43,21 @@ Task<Result<T>> DentryModel::run_call(Thread& thread, DirectoryCall call,
 }
 
 template <typename T>
-Task<Result<T>> DentryModel::wait_for_reply(Task<Result<T>> request) {
+Task<Result<T>> DentryModel::wait_for_reply(Thread& thread, Task<Result<T>> request) {
   Result<T> result = co_await request;
   co_await wait_for_core();
+  const Duration delay = std::exchange(thread.next_reply_delay, {});
+  if (delay > Duration()) co_await runtime_.sleep_for(delay);
   co_return result;
+}
+
+Duration DentryModel::get_tick_time() const {
+  const Duration time = runtime_.get_time().time_since_epoch();
+  return time - time % kTickLength;
+}
+
+Duration DentryModel::start_timeout(Duration timeout) const {
+  return timeout > Duration() ? get_tick_time() + timeout + kTickLength : Duration();
 }
 
 TimedAwaiter DentryModel::wait_for_core() {
@@ -63,9 +74,9 @@ Task<Semaphore::Permit> DentryModel::lock_inode(Thread& thread, Inode& inode, ui
   co_return permit;
 }
 
-Task<Status> DentryModel::stat_path(Thread& thread, Path path) {
+Task<Status> DentryModel::stat_path(Thread& thread, Path path, size_t start_depth) {
   co_return co_await run_call<void>(thread, DirectoryCall::query, [&]() -> Task<Status> {
-    const InodePointer file = QFS_CO_TRY(co_await walk_path(thread, path));
+    const InodePointer file = QFS_CO_TRY(co_await walk_path(thread, path, start_depth));
     const Attributes attributes = QFS_CO_TRY(co_await read_attributes(thread, *file));
     thread.on_attributes(attributes, /*is_permission_check=*/false);
     co_return {};
@@ -78,8 +89,8 @@ Task<Status> DentryModel::list_directory(Thread& thread, Path path) {
     QFS_CO_TRY(co_await check_permission(thread, *directory));
     const Semaphore::Permit permit = co_await lock_inode(thread, *directory, 1);
     const uint64_t sampled_version = attribute_version_;
-    const std::vector<EntryReply> replies = QFS_CO_TRY(
-        co_await wait_for_reply(daemon_.read_directory(thread, directory->attributes.inode)));
+    const std::vector<EntryReply> replies = QFS_CO_TRY(co_await wait_for_reply(
+        thread, daemon_.read_directory(thread, directory->attributes.inode)));
     for (const EntryReply& reply : replies) {
       co_await wait_for_lookup(thread, *directory, reply.name);
       add_dentry(directory, reply, sampled_version);
@@ -99,9 +110,9 @@ Task<Result<MutationResult>> DentryModel::create_file(Thread& thread, Path path)
         thread.has_resolved_paths = true;
         QFS_CO_TRY(co_await check_permission(thread, *parent));
         const MutationResult result = QFS_CO_TRY(co_await wait_for_reply(
-            daemon_.create_file(thread, {parent->attributes.inode, path.back()})));
+            thread, daemon_.create_file(thread, {parent->attributes.inode, path.back()})));
         add_dentry(parent, {path.back(), *result.attributes}, UINT64_MAX);
-        parent->has_timeout = false;
+        parent->expiry_time = {};
         co_return result;
       });
 }
@@ -132,17 +143,23 @@ Task<Result<MutationResult>> DentryModel::rename_file(Thread& thread, Path sourc
                                        {new_parent->attributes.inode, destination.back()},
                                        operation::RenameMode::no_replace};
         const MutationResult result = QFS_CO_TRY(co_await wait_for_reply(
-            daemon_.rename_file(thread, rename, dentry->inode->attributes.inode)));
+            thread, daemon_.rename_file(thread, rename, dentry->inode->attributes.inode)));
         move_dentry(dentry, new_parent, destination.back());
-        parent->has_timeout = new_parent->has_timeout = dentry->inode->has_timeout = false;
+        parent->expiry_time = new_parent->expiry_time = dentry->inode->expiry_time = {};
         co_return result;
       });
 }
 
 Task<Result<DentryModel::InodePointer>> DentryModel::walk_path(Thread& thread,
-                                                               std::span<const std::string> path) {
+                                                               std::span<const std::string> path,
+                                                               size_t start_depth) {
   thread.has_resolved_paths = false;
   InodePointer inode = root_;
+  for (; start_depth > 0; --start_depth, path = path.subspan(1)) {
+    const auto child = inode->children.find(path.front());
+    if (child == inode->children.end() || !child->second->inode) break;
+    inode = child->second->inode;
+  }
   for (const std::string& name : path) {
     QFS_CO_TRY(co_await check_permission(thread, *inode));
     DentryPointer dentry =
@@ -176,10 +193,11 @@ Task<Result<DentryModel::InodePointer>> DentryModel::walk_to_parent(Thread& thre
 }
 
 Task<Result<Attributes>> DentryModel::read_attributes(Thread& thread, Inode& inode) {
-  if (inode.has_timeout) co_return inode.attributes;
+  thread.has_used_cache = is_valid(inode.expiry_time);
+  if (thread.has_used_cache) co_return inode.attributes;
   const uint64_t sampled_version = attribute_version_;
-  const EntryReply reply =
-      QFS_CO_TRY(co_await wait_for_reply(daemon_.get_attributes(thread, inode.attributes.inode)));
+  const EntryReply reply = QFS_CO_TRY(
+      co_await wait_for_reply(thread, daemon_.get_attributes(thread, inode.attributes.inode)));
   apply_attributes(inode, reply, sampled_version);
   co_return reply.attributes;
 }
@@ -199,7 +217,8 @@ Task<Result<DentryModel::DentryPointer>> DentryModel::find_valid_dentry(Thread& 
   if (child == parent->children.end() || child->second->is_in_lookup) co_return DentryPointer();
   const DentryPointer dentry = child->second;
   const InodeId inode = dentry->inode ? dentry->inode->attributes.inode : InodeId{};
-  if (!dentry->has_timeout || revalidates) {
+  thread.has_used_cache = is_valid(dentry->expiry_time) && !revalidates;
+  if (!thread.has_used_cache) {
     const uint64_t sampled_version = attribute_version_;
     EntryReply reply;
     if (dentry->inode) {
@@ -207,7 +226,7 @@ Task<Result<DentryModel::DentryPointer>> DentryModel::find_valid_dentry(Thread& 
       if (!has_anonymous_threads_) co_await wait_for_core();
       const InodePointer current_parent = dentry->parent.expired() ? parent : dentry->parent.lock();
       reply = QFS_CO_TRY(co_await wait_for_reply(
-          daemon_.look_up_name(thread, current_parent->attributes.inode, dentry->name)));
+          thread, daemon_.look_up_name(thread, current_parent->attributes.inode, dentry->name)));
     }
     if (!dentry->inode || reply.attributes.inode != inode) {
       if (reply.attributes.inode != InodeId{}) daemon_.forget_inode(reply.attributes.inode, 1);
@@ -216,7 +235,7 @@ Task<Result<DentryModel::DentryPointer>> DentryModel::find_valid_dentry(Thread& 
     }
     ++dentry->inode->reference_count;
     apply_attributes(*dentry->inode, reply, sampled_version);
-    dentry->has_timeout = reply.has_entry_timeout;
+    dentry->expiry_time = start_timeout(reply.entry_timeout);
   } else if (thread.checked_attributes.inode == parent->attributes.inode) {
     // The daemon checks the permission again only in a LOOKUP.
     thread.on_attributes(thread.checked_attributes, /*is_permission_check=*/true);
@@ -240,11 +259,12 @@ Task<Result<DentryModel::DentryPointer>> DentryModel::look_up_locked(Thread& thr
   parent->children[name] = pending;
   const uint64_t sampled_version = attribute_version_;
   const Result<EntryReply> reply =
-      co_await wait_for_reply(daemon_.look_up_name(thread, parent->attributes.inode, name));
+      co_await wait_for_reply(thread, daemon_.look_up_name(thread, parent->attributes.inode, name));
   if (thread.entry_reply_delay > Duration()) co_await runtime_.sleep_for(thread.entry_reply_delay);
   unhash_dentry(pending);
   parent->lookup_finished.notify_all();
   const InodeId inode = QFS_CO_TRY(reply).attributes.inode;
+  thread.has_used_cache = false;
   thread.on_entry(parent->attributes.inode, name, inode);
   co_return add_dentry(parent, *reply, sampled_version);
 }
@@ -276,16 +296,17 @@ DentryModel::DentryPointer DentryModel::add_dentry(const InodePointer& parent,
   if (!dentry) dentry = std::make_shared<Dentry>(Dentry{.inode = inode});
   if (inode && S_ISDIR(inode->attributes.mode)) inode->alias = dentry;
   move_dentry(dentry, parent, reply.name);
-  dentry->has_timeout = reply.has_entry_timeout;
+  dentry->expiry_time = start_timeout(reply.entry_timeout);
   return dentry;
 }
 
 void DentryModel::apply_attributes(Inode& inode, const EntryReply& reply,
                                    uint64_t sampled_version) {
   if (inode.attribute_version > sampled_version) return;
-  if (reply.has_attribute_timeout && inode.attributes != reply.attributes) ++torn_update_count_;
+  if (reply.attribute_timeout > Duration() && inode.attributes != reply.attributes)
+    ++torn_update_count_;
   inode.attributes = reply.attributes;
-  inode.has_timeout = reply.has_attribute_timeout;
+  inode.expiry_time = start_timeout(reply.attribute_timeout);
   inode.attribute_version = ++attribute_version_;
 }
 
@@ -338,7 +359,7 @@ void DentryModel::forget_unused_inodes() {
 bool DentryModel::invalidate_attributes(InodeId inode) {
   const auto entry = inodes_.find(inode);
   if (entry == inodes_.end()) return false;
-  entry->second->has_timeout = false;
+  entry->second->expiry_time = {};
   entry->second->attribute_version = ++attribute_version_;
   return true;
 }
@@ -359,7 +380,7 @@ Task<> DentryModel::expire_entries(std::shared_ptr<Thread> thread, InodeId direc
     const InodePointer parent = inodes_.at(directory);
     const Semaphore::Permit permit = co_await lock_inode(*thread, *parent, kExclusiveCount);
     if (!parent->children.contains(name)) continue;
-    parent->has_timeout = parent->children.at(name)->has_timeout = false;
+    parent->expiry_time = parent->children.at(name)->expiry_time = {};
   }
   daemon_machine_.post_event(kMaxWakeUpTime, std::move(on_finished));
 }

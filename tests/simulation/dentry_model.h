@@ -19,6 +19,7 @@ namespace quorumfs {
 // - A change holds that lock exclusively, and checks the permissions again under it.
 // - Each reply is applied by its caller, after a delay without a bound. Its attributes are ignored
 //   if the inode exists, and anything has touched them since the request began.
+// - A timeout starts when its reply is applied, and ends with a tick.
 // - A directory has one entry, which a lookup under another name moves. A revalidation sends the
 //   name that its entry has by then, as before Linux 6.14.
 // - A call that gets ESTALE is repeated once, and then revalidates every entry. If it gets ESTALE
@@ -27,6 +28,8 @@ class DentryModel final : public mount::MetadataKernel {
  public:
   using Path = std::vector<std::string>;
 
+  static constexpr Duration kTickLength = 4ms;
+
   struct Thread {
     pid_t id = mount::kAnonymousThreadId;
     mount::ThreadActivity activity = mount::ThreadActivity::idle;
@@ -34,17 +37,19 @@ class DentryModel final : public mount::MetadataKernel {
     bool revalidates = false;
     bool has_resolved_paths = false;
     Duration entry_reply_delay{};   // Added before it applies the reply to a fresh LOOKUP.
+    Duration next_reply_delay{};    // Added once, before it applies any reply.
     Attributes checked_attributes;  // By its last permission check.
     // Are told what each call relies on. A child of zero is an absent name.
     std::function<void(InodeId parent, const std::string& name, InodeId child)> on_entry;
     std::function<void(const Attributes&, bool is_permission_check)> on_attributes;
+    bool has_used_cache = false;  // For the entry or attributes that they are being told.
   };
 
   struct EntryReply {
     std::string name;
     Attributes attributes;  // Its inode is zero if the name is absent.
-    bool has_entry_timeout = false;
-    bool has_attribute_timeout = false;
+    Duration entry_timeout{};
+    Duration attribute_timeout{};
   };
 
   // Each leaves `thread` idle until the daemon has written the reply, and returns at that time.
@@ -67,14 +72,17 @@ class DentryModel final : public mount::MetadataKernel {
   std::shared_ptr<Thread> start_thread(bool is_anonymous);
   void finish_thread(const Thread& thread) { threads_.erase(thread.id); }
 
-  // The system calls. No call may be cancelled.
-  Task<Status> stat_path(Thread& thread, Path path);
+  // The system calls. No call may be cancelled. The first `start_depth` names of a path lead to the
+  // working directory, if the kernel has their entries.
+  Task<Status> stat_path(Thread& thread, Path path, size_t start_depth = 0);
   Task<Status> list_directory(Thread& thread, Path path);
   Task<Result<MutationResult>> create_file(Thread& thread, Path path);
   Task<Result<MutationResult>> rename_file(Thread& thread, Path source, Path destination);
 
   // Evicts the entries below `path` that are not in use, as under memory pressure.
   void evict_entries(const Path& path);
+
+  Duration get_tick_time() const;
 
   // Counts the replies that started a timeout and changed a field, which a stat can overlap.
   size_t get_torn_update_count() const { return torn_update_count_; }
@@ -97,13 +105,13 @@ class DentryModel final : public mount::MetadataKernel {
     std::weak_ptr<Inode> parent;
     std::string name;
     std::shared_ptr<Inode> inode;  // Null if the name is absent.
-    bool has_timeout = false;
+    Duration expiry_time{};
     bool is_in_lookup = false;
   };
 
   struct Inode {
     Attributes attributes;
-    bool has_timeout = false;
+    Duration expiry_time{};
     uint64_t attribute_version = 0;
     uint64_t reference_count = 0;
     std::map<std::string, std::shared_ptr<Dentry>> children;
@@ -119,11 +127,14 @@ class DentryModel final : public mount::MetadataKernel {
   Task<Result<T>> run_call(Thread& thread, mount::DirectoryCall call,
                            std::function<Task<Result<T>>()> attempt);
   template <typename T>
-  Task<Result<T>> wait_for_reply(Task<Result<T>> request);
+  Task<Result<T>> wait_for_reply(Thread& thread, Task<Result<T>> request);
+  Duration start_timeout(Duration timeout) const;
+  bool is_valid(Duration expiry_time) const { return get_tick_time() < expiry_time; }
   TimedAwaiter wait_for_core();
   Task<Semaphore::Permit> lock_inode(Thread& thread, Inode& inode, uint64_t count);
 
-  Task<Result<InodePointer>> walk_path(Thread& thread, std::span<const std::string> path);
+  Task<Result<InodePointer>> walk_path(Thread& thread, std::span<const std::string> path,
+                                       size_t start_depth = 0);
   Task<Result<InodePointer>> walk_to_parent(Thread& thread, const Path& path);
   Task<Result<Attributes>> read_attributes(Thread& thread, Inode& inode);
   Task<Status> check_permission(Thread& thread, Inode& inode);

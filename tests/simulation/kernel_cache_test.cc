@@ -70,6 +70,11 @@ TEST_P(KernelCacheTest, CachedPathsFollowTheViewWhileDaemonsRestart) {
   check_path_workload(GetParam(), /*has_faults=*/true);
 }
 
+TEST_P(KernelCacheTest, GrantedPathsAreCurrentAfterEachFault) {
+  check_workload(
+      GetParam(), [] { return create_granted_path_workload(/*pauses_daemons=*/true); }, 100, 1s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, KernelCacheTest, testing::ValuesIn(list_seeds(1, 8)));
 
 }  // namespace

@@ -8,18 +8,33 @@ namespace {
 using mount::MetadataGrants;
 
 constexpr Duration kTransferDelay = 20us;
+constexpr Duration kMaxWriteTime = 10ms;
+constexpr Duration kLongTimeout = mount::kGrantSeconds * 1s;
 
 }  // namespace
 
 PathMountModel::PathMountModel(Runtime& kernel_runtime, SimulatedMachine& daemon,
                                client::Client& client, size_t max_grant_count)
-    : daemon_(daemon),
+    : kernel_runtime_(kernel_runtime),
+      daemon_(daemon),
       client_(client),
-      max_grant_count_(max_grant_count),
-      kernel_(kernel_runtime, kernel_tasks_, daemon, *this),
-      saved_grants_(static_cast<mount::SavedGrants*>(std::calloc(1, sizeof(mount::SavedGrants))),
-                    &std::free) {
-  grants_.emplace(client_, kernel_, *saved_grants_, max_grant_count_);
+      max_grant_count_(max_grant_count) {
+  start_grants();
+}
+
+PathMountModel::PathMountModel(Runtime& kernel_runtime, SimulatedMachine& daemon,
+                               client::Client& client, UsesWindows)
+    : kernel_runtime_(kernel_runtime), daemon_(daemon), client_(client), uses_windows_(true) {
+  start_grants();
+}
+
+void PathMountModel::start_grants() {
+  if (uses_windows_) {
+    window_grants_.emplace(client_, kernel_, timer_, *saved_grants_, directories_,
+                           static_cast<mount::DirectoryFollower&>(*this));
+  } else {
+    grants_.emplace(client_, kernel_, *saved_grants_, max_grant_count_);
+  }
 }
 
 Txid PathMountModel::get_shown_txid() {
@@ -29,7 +44,47 @@ Txid PathMountModel::get_shown_txid() {
 
 void PathMountModel::restart_daemon() {
   daemon_tasks_.cancel_all();
-  grants_.emplace(client_, kernel_, *saved_grants_, max_grant_count_);
+  start_grants();
+}
+
+Future<Status> PathMountModel::plan_fault(ReplyFault fault, InodeId inode, bool is_lookup,
+                                          Duration duration) {
+  return planned_fault_.emplace(fault, inode, is_lookup, duration).start;
+}
+
+Task<> PathMountModel::inject_fault(Request& request, InodeId inode, bool is_lookup) {
+  if (!planned_fault_ || planned_fault_->inode != inode || planned_fault_->is_lookup != is_lookup) {
+    co_return;
+  }
+  const PlannedFault plan = *std::exchange(planned_fault_, std::nullopt);
+  plan.start.set_value({});
+  if (plan.fault == ReplyFault::starved_caller || plan.fault == ReplyFault::killed_daemon) {
+    request.thread.next_reply_delay = plan.duration;
+    if (plan.fault == ReplyFault::killed_daemon) spawn_process(kill_daemon());
+    co_return;
+  }
+  timer_.set_supervisor_paused(plan.fault == ReplyFault::paused_daemon_and_supervisor);
+  // The reply is the first thing that the daemon does after the pause.
+  daemon_.set_paused(true);
+  co_await kernel_runtime_.sleep_for(plan.duration);
+  spawn_process(resume_daemon(kMaxWriteTime));
+}
+
+// Its thread may be descheduled again after the write.
+Task<> PathMountModel::resume_daemon(Duration delay) {
+  co_await kernel_runtime_.sleep_for(delay);
+  timer_.set_supervisor_paused(false);
+  daemon_.set_paused(false);
+}
+
+Task<> PathMountModel::kill_daemon() {
+  co_await kernel_runtime_.sleep_for(kTransferDelay);
+  restart_daemon();
+}
+
+Task<> PathMountModel::scan_processes() {
+  co_await daemon_.sleep_for(scan_duration_);
+  ++scan_count_;
 }
 
 template <typename T>
@@ -37,6 +92,7 @@ Task<Result<T>> PathMountModel::send_request(Thread& thread, InodeId inode, Requ
                                              Handler<T> handler) {
   const Future<Result<T>> reply;
   thread.activity = mount::ThreadActivity::idle;
+  ++request_count_;
   ++queued_request_count_;
   daemon_.post_event(kTransferDelay, [=, &thread, this] {
     --queued_request_count_;
@@ -52,10 +108,11 @@ Task<Result<T>> PathMountModel::send_request(Thread& thread, InodeId inode, Requ
 template <typename T>
 Task<> PathMountModel::answer_request(std::unique_ptr<Request> request, RequestKind kind,
                                       Handler<T> handler, Future<Result<T>> reply) {
-  grants_->record_request(request->activity, kind);
+  if (grants_) grants_->record_request(request->activity, kind);
+  if (window_grants_) window_grants_->record_request(request->thread.id);
   moves_.record_request(request->thread.id);
   directories_.confirm_move({InodeId{request->activity.node_id}}, request->thread.id);
-  co_await grants_->wait_until_ready();
+  if (grants_) co_await grants_->wait_until_ready();
   reply.set_value(co_await handler(*request));
   request.reset();
 }
@@ -73,7 +130,9 @@ Task<> PathMountModel::prepare_directory_entry(Request& request, InodeId directo
   }
   if (directories_.may_move_entry(directory, {location.base}, location.path)) {
     const auto parents = directories_.list_parents(directory);
-    const bool had_timeout = max_grant_count_ > 0 && grants_->prepare_move(directory, parents);
+    const bool had_timeout =
+        window_grants_ ? window_grants_->prepare_move(parents)
+                       : max_grant_count_ > 0 && grants_->prepare_move(directory, parents);
     co_await moves_.prepare_move(request.upcall, directory, parents, had_timeout);
   } else {
     moves_.record_lookup_reply(request.upcall, directory);
@@ -83,7 +142,44 @@ Task<> PathMountModel::prepare_directory_entry(Request& request, InodeId directo
 
 PathMountModel::EntryReply PathMountModel::make_reply(std::string name, const Attributes& file,
                                                       MetadataGrants::Grant grant) {
-  return {std::move(name), file, grant.has_entry, grant.has_attributes};
+  return {std::move(name), file, grant.has_entry ? kLongTimeout : Duration(),
+          grant.has_attributes ? kLongTimeout : Duration()};
+}
+
+Task<PathMountModel::EntryReply> PathMountModel::grant_absence(Request& request, InodeId parent,
+                                                               std::string name) {
+  if (grants_) co_return make_reply(name, {}, {grants_->grant_absence({}, parent, name)});
+  if (!window_grants_->grant_absence(request.upcall, parent, name)) co_return EntryReply{name};
+  co_await inject_fault(request, parent, /*is_lookup=*/true);
+  co_return EntryReply{name, {}, mount::kWindowGrantTimeout};
+}
+
+Task<PathMountModel::EntryReply> PathMountModel::grant_entry(Request& request, InodeId parent,
+                                                             std::string name, Attributes file) {
+  if (grants_) {
+    grants_->add_reference(file);
+    co_return make_reply(name, file, grants_->grant_entry(request.upcall, parent, name, file));
+  }
+  window_grants_->add_reference(file);
+  if (!S_ISDIR(file.mode) || !window_grants_->grant_entry(request.upcall, parent, name, file.inode))
+    co_return EntryReply{name, file};
+  co_await inject_fault(request, parent, /*is_lookup=*/true);
+  co_return EntryReply{name, file, mount::kWindowGrantTimeout};
+}
+
+Task<PathMountModel::EntryReply> PathMountModel::grant_attributes(Request& request,
+                                                                  Attributes file) {
+  if (grants_) {
+    grants_->record_attributes(file);
+    co_return make_reply("", file,
+                         {.has_attributes = grants_->grant_attributes(request.upcall, file)});
+  }
+  window_grants_->record_attributes(file);
+  if (!window_grants_->grant_attributes(request.upcall, file))
+    co_return EntryReply{.attributes = file};
+  const uint32_t* timeout = window_grants_->get_attribute_timeout();
+  co_await inject_fault(request, file.inode, /*is_lookup=*/false);
+  co_return EntryReply{.attributes = file, .attribute_timeout = Duration(*timeout)};
 }
 
 Task<Result<PathMountModel::EntryReply>> PathMountModel::look_up_name(Thread& thread,
@@ -91,18 +187,16 @@ Task<Result<PathMountModel::EntryReply>> PathMountModel::look_up_name(Thread& th
                                                                       std::string name) {
   co_return co_await send_request<EntryReply>(
       thread, parent, RequestKind::ordinary, [&](Request& request) -> Task<Result<EntryReply>> {
-        auto file = grants_->find_cached_entry({}, parent, name);
+        auto file = grants_ ? grants_->find_cached_entry({}, parent, name) : std::nullopt;
         if (!file) file = co_await client_.lookup({}, parent, name);
         if (file->has_error(ErrorCode::not_found) || file->has_error(ErrorCode::stale_inode)) {
-          co_return EntryReply{name, {}, grants_->grant_absence({}, parent, name)};
+          co_return co_await grant_absence(request, parent, name);
         }
         const Attributes attributes = QFS_CO_TRY(*file);
         if (S_ISDIR(attributes.mode)) {
           co_await prepare_directory_entry(request, attributes.inode, {parent, name});
         }
-        grants_->add_reference(attributes);
-        co_return make_reply(name, attributes,
-                             grants_->grant_entry(request.upcall, parent, name, attributes));
+        co_return co_await grant_entry(request, parent, name, attributes);
       });
 }
 
@@ -110,17 +204,19 @@ Task<Result<PathMountModel::EntryReply>> PathMountModel::get_attributes(Thread& 
                                                                         InodeId inode) {
   co_return co_await send_request<EntryReply>(
       thread, inode, RequestKind::ordinary, [&](Request& request) -> Task<Result<EntryReply>> {
-        const Status status =
-            co_await grants_->get_barriers().pass_barrier(request.activity, inode);
+        Status status;
+        if (grants_) {
+          status = co_await grants_->get_barriers().pass_barrier(request.activity, inode);
+        } else {
+          co_await window_grants_->pass_gate(inode);
+        }
         if (!status && thread.revalidates && thread.id != mount::kAnonymousThreadId) {
           ++failed_restart_count_;
         }
         QFS_CO_TRY(status);
         const Attributes file = QFS_CO_TRY(co_await client_.get_attributes({}, inode));
         if (S_ISDIR(file.mode)) co_await moves_.pass_barrier(request.upcall, inode);
-        grants_->record_attributes(file);
-        co_return make_reply("", file,
-                             {.has_attributes = grants_->grant_attributes(request.upcall, file)});
+        co_return co_await grant_attributes(request, file);
       });
 }
 
@@ -138,7 +234,7 @@ Task<Result<std::vector<PathMountModel::EntryReply>>> PathMountModel::read_direc
         }
         Replies replies;
         for (const DirectoryEntry& entry : page.entries) {
-          if (!entry.attributes ||
+          if (!grants_ || !entry.attributes ||
               directories_.may_move_entry(entry.inode, {directory}, entry.name))
             continue;
           const MetadataGrants::Grant grant =
@@ -159,7 +255,8 @@ Task<Result<MutationResult>> PathMountModel::create_file(Thread& thread, Locatio
             QFS_CO_TRY(co_await client_.mutate({}, operation::Create{location, S_IFREG | 0644}));
         QFS_CO_TRY(co_await client_.wait_for_view(result.txid));
         shown_txid_ = std::max(shown_txid_, result.txid);
-        grants_->add_reference(*result.attributes);
+        grants_ ? grants_->add_reference(*result.attributes)
+                : window_grants_->add_reference(*result.attributes);
         co_return result;
       });
 }
@@ -171,6 +268,7 @@ Task<Result<MutationResult>> PathMountModel::rename_file(Thread& thread, operati
       [&](Request& request) -> Task<Result<MutationResult>> {
         const MutationResult result = QFS_CO_TRY(co_await client_.mutate({}, rename));
         QFS_CO_TRY(co_await client_.wait_for_view(result.txid));
+        if (window_grants_) co_await window_grants_->prepare_rename(rename);
         co_await moves_.prepare_rename(request.upcall, {rename.source.base},
                                        request.activity.arrival_time);
         directories_.record_rename(inode, {rename.destination.base}, rename.destination.path);
@@ -181,7 +279,8 @@ Task<Result<MutationResult>> PathMountModel::rename_file(Thread& thread, operati
 
 void PathMountModel::forget_inode(InodeId inode, uint64_t reference_count) {
   daemon_.post_event(kTransferDelay, [=, this] {
-    grants_->remove_references(inode, reference_count);
+    if (grants_) grants_->remove_references(inode, reference_count);
+    if (window_grants_) window_grants_->remove_references(inode, reference_count);
     directories_.remove_references(inode, reference_count);
   });
 }

@@ -167,12 +167,13 @@ class RandomRun {
   ViolationLog violations_;
   std::vector<std::unique_ptr<client::Client>> clients_;
   std::deque<Actor> actors_;
-  const std::array<std::unique_ptr<Workload>, 15> workloads_{
+  const std::array<std::unique_ptr<Workload>, 16> workloads_{
       create_append_workload(),       create_namespace_workload(), create_file_workload(),
       create_overwrite_workload(),    create_lease_workload(),     create_open_file_workload(),
       create_lock_workload(),         create_user_workload(),      create_view_workload(),
       create_walk_workload(),         create_removal_workload(),   create_path_workload(),
-      create_renamed_file_workload(), create_window_workload(),    create_matching_workload()};
+      create_renamed_file_workload(), create_window_workload(),    create_matching_workload(),
+      create_granted_path_workload()};
   std::vector<client::ClientOptions> client_options_;  // By actor index.
   std::vector<Actor*> running_actors_;
   std::vector<SimulatedMachine*> client_machines_;  // Of running_actors_.

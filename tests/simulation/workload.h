@@ -72,6 +72,9 @@ std::unique_ptr<Workload> create_open_file_workload();
 // The entries and attributes that the kernel of a lagging mount caches: P4. Unless the run
 // `has_faults`, no call may fail.
 std::unique_ptr<Workload> create_path_workload(bool has_faults = true);
+// The entries and attributes that the kernel of a strict or writable mount caches: P2 and P3.
+// Unless other faults pause the clients, it `pauses_daemons` itself.
+std::unique_ptr<Workload> create_granted_path_workload(bool pauses_daemons = false);
 // The view of lagging clients, in their own caches and in an ExternalCache: P4.
 std::unique_ptr<Workload> create_view_workload();
 // The lookups of lagging clients under windows, beside renames: P2.

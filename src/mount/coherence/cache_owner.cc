@@ -190,6 +190,11 @@ bool CacheOwner::is_text_busy(InodeId file, uint32_t access_mask) const {
   });
 }
 
+bool CacheOwner::may_cache_size(uint64_t node_id, uint64_t size) const {
+  const auto inode = find_inode(node_id);
+  return inode ? !inode->is_writable() && inode->has_exact_size(size) : !needs_adoption(node_id);
+}
+
 // Readahead and write-back keep their handle open.
 Task<> CacheOwner::wait_for_releases(InodeId file, uint32_t access_mask) {
   const MonotonicTime deadline = context_.get_call_deadline();

@@ -72,6 +72,9 @@ class CacheOwner final : public client::ExternalCache {
   // Linux 7.3 omits that check under the fence. A RELEASE can arrive after its close has returned,
   // so call the second first.
   bool is_text_busy(InodeId file, uint32_t access_mask) const;
+
+  // False if the node is open, and is writable or may have another size in the kernel.
+  bool may_cache_size(uint64_t node_id, uint64_t size) const;
   Task<> wait_for_releases(InodeId file, uint32_t access_mask);
 
   // True if all pages that the kernel has of an open file are of its version.

@@ -191,19 +191,7 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
       .lookup = dispatch_request<look_up_name, query>,
       .forget =
           [](fuse_req_t handle, fuse_ino_t node_id, uint64_t reference_count) {
-            MountState& state = get_session(handle).state_;
-            state.assigned_entries.remove_references(state.nodes.get_node(node_id),
-                                                     reference_count);
-            if (state.grants != nullptr && state.nodes.get_node(node_id).has_own_id()) {
-              state.grants->remove_references(InodeId{node_id}, reference_count);
-            }
-            state.cache.check_old_node(node_id);
-            if (const Node node = state.nodes.get_node(node_id); node.is_live()) {
-              state.permissions.remove_references(node_id, node.inode, reference_count);
-              state.special_files.remove_references(node.inode, reference_count);
-            }
-            state.nodes.release_id(node_id, reference_count);
-            state.cached_directories.remove_references(InodeId{node_id}, reference_count);
+            forget_node(get_session(handle).state_, node_id, reference_count);
             fuse_reply_none(handle);
           },
       .getattr = dispatch_request<get_attributes, query>,

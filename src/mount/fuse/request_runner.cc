@@ -110,8 +110,12 @@ void RequestRunner::send_reply(Request& request, int error_number, BufferChain b
   fuse_req_interrupt_func(request.handle, nullptr, nullptr);
   fuse_reply_none(std::exchange(request.handle, nullptr));  // Only frees libfuse's state.
   request.state_changed.notify_all();
-  Reply reply{request.get_header().unique, request.context.pid, error_number, std::move(body),
-              std::move(request.upcall.is_reply_written)};
+  Reply reply{request.get_header().unique,
+              request.context.pid,
+              error_number,
+              std::move(body),
+              std::move(request.upcall.is_reply_written),
+              request.attribute_timeout};
   if (may_lock_mapped_pages(request)) return replies_.send_blocking_reply(std::move(reply));
   replies_.send_reply(std::move(reply));
 }

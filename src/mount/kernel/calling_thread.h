@@ -20,18 +20,6 @@ namespace quorumfs::mount {
 // Returns true if /proc numbers threads as the kernel's requests do.
 bool has_own_proc_filesystem();
 
-enum class ThreadActivity : uint8_t {
-  runnable,
-  blocked,  // It sleeps uninterruptibly, as for a lock of the kernel.
-  idle,     // It sleeps interruptibly, is stopped or has exited.
-};
-
-struct ThreadState {
-  ThreadActivity activity = ThreadActivity::idle;
-  uint64_t user_ticks = 0;  // CPU time in user mode.
-  uint64_t system_ticks = 0;
-};
-
 // Returns nullopt if the thread exists, but its state cannot be read.
 std::optional<ThreadState> read_thread_state(pid_t thread_id);
 

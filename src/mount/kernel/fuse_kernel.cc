@@ -32,8 +32,6 @@ constexpr size_t kMaxMapThreadCount = 64;
 constexpr Duration kCheckInterval = 1ms;
 // A thread also sleeps uninterruptibly for short locks, so one observation does not suffice.
 constexpr size_t kMinBlockedCheckCount = 3;
-// Of CPU time. One tick could be a rounding step.
-constexpr uint64_t kMinProgressTicks = 2;
 constexpr int kFuseHandleType = 0x81;  // The kernel's FILEID_INO64_GEN.
 
 // The notification is followed by `missing_size` bytes that cannot be read. Errors are expected.
@@ -376,16 +374,7 @@ ReplyState FuseKernel::check_reply(SentReply& reply) {
   }
   if (!*reply.is_written) return ReplyState::pending;
   const std::optional<ThreadState> thread = read_thread_state(reply.thread_id);
-  if (!thread) return ReplyState::unobservable;
-  if (!reply.initial_user_ticks) {
-    reply.initial_user_ticks = thread->user_ticks;
-    reply.initial_system_ticks = thread->system_ticks;
-  }
-  const bool has_progressed = thread->user_ticks >= *reply.initial_user_ticks + kMinProgressTicks;
-  if (has_progressed || thread->activity == ThreadActivity::idle) return ReplyState::applied;
-  if (thread->activity == ThreadActivity::blocked) return ReplyState::blocked;
-  const bool has_run = thread->system_ticks >= reply.initial_system_ticks + kMinProgressTicks;
-  return has_run ? ReplyState::running : ReplyState::pending;
+  return thread ? reply.record_thread_state(*thread) : ReplyState::unobservable;
 }
 
 Task<std::vector<pid_t>> FuseKernel::list_busy_threads() {

@@ -38,6 +38,11 @@ void expire_entries(int device, uint64_t node_id, std::span<std::string> names) 
 
 }  // namespace
 
+bool invalidate_node(int device, uint64_t node_id) {
+  return write_notification(device, FUSE_NOTIFY_INVAL_INODE,
+                            fuse_notify_inval_inode_out{node_id, -1, 0});
+}
+
 FuseMetadataKernel::FuseMetadataKernel(EventLoop& loop, int device,
                                        std::span<const char> init_request, InodeId root)
     : loop_(loop),
@@ -54,8 +59,7 @@ uint64_t FuseMetadataKernel::get_node_id(InodeId inode) const {
 }
 
 bool FuseMetadataKernel::invalidate_attributes(InodeId inode) {
-  return write_notification(device_, FUSE_NOTIFY_INVAL_INODE,
-                            fuse_notify_inval_inode_out{get_node_id(inode), -1, 0});
+  return invalidate_node(device_, get_node_id(inode));
 }
 
 bool FuseMetadataKernel::can_expire_entries() const {

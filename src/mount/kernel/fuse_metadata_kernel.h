@@ -5,6 +5,9 @@
 
 namespace quorumfs::mount {
 
+// See MetadataKernel::invalidate_attributes. `device` is the mount's /dev/fuse.
+bool invalidate_node(int device, uint64_t node_id);
+
 // The MetadataKernel behind /dev/fuse. The destructor joins threads that may wait for a caller's
 // lock, so the kernel's requests must be answered meanwhile.
 class FuseMetadataKernel final : public MetadataKernel {

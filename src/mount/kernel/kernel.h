@@ -5,24 +5,18 @@
 #include <sys/types.h>
 
 #include <algorithm>
-#include <atomic>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
+#include "mount/kernel/sent_reply.h"
 
 namespace quorumfs::mount {
 
-// The kernel reports this for every caller outside the daemon's PID namespace.
-constexpr pid_t kAnonymousThreadId = 0;
-
 // These identify the descriptor of Kernel::write_back_pages in its RELEASE.
 constexpr int kWriteBackFlags = O_RDONLY | O_DSYNC;
-
-// Set once the kernel has received a reply.
-using WriteFlag = std::atomic<bool>;
 
 // The bytes of a file from `begin` up to `end`.
 struct ByteRange {
@@ -41,27 +35,10 @@ struct ByteRange {
 
 constexpr ByteRange kWholeFile{0, UINT64_MAX};
 
-// A reply that its caller applies whenever the scheduler next runs it.
-struct SentReply {
-  pid_t thread_id = kAnonymousThreadId;
-  std::shared_ptr<WriteFlag> is_written;
-  // Kernel::check_reply sets both while the first is nullopt.
-  std::optional<uint64_t> initial_user_ticks;
-  uint64_t initial_system_ticks = 0;
-};
-
 // A thread that is blocked in a call on a descriptor of the file with `inode_number`.
 struct FileUser {
   pid_t thread_id = kAnonymousThreadId;
   uint64_t inode_number = 0;
-};
-
-enum class ReplyState : uint8_t {
-  pending,
-  blocked,  // The caller has run since, and now waits for a lock of the kernel.
-  running,  // It has used more CPU time in the kernel than any step but a removal of pages takes.
-  applied,
-  unobservable,
 };
 
 enum class ThreadRole : uint8_t {

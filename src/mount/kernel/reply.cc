@@ -1,7 +1,9 @@
 #include "mount/kernel/reply.h"
 
 #include <climits>
+#include <cstddef>
 
+#include "base/assert.h"
 #include "base/log.h"
 
 namespace quorumfs::mount {
@@ -14,6 +16,14 @@ ReplyMessage::ReplyMessage(Reply reply)
       pieces_{{&header_, sizeof(header_)}} {
   if (reply_.body.size() >= IOV_MAX) reply_.body = {flatten_chain(reply_.body)};
   for (Buffer& piece : reply_.body) pieces_.push_back({piece.mutable_data(), piece.size()});
+  if (reply_.attribute_timeout == nullptr) return;
+  QFS_ASSERT(pieces_.size() == 2 && pieces_[1].iov_len == sizeof(fuse_attr_out), "size={}",
+             header_.len);
+  constexpr size_t kBegin = offsetof(fuse_attr_out, attr_valid_nsec);
+  constexpr size_t kEnd = kBegin + sizeof(uint32_t);
+  pieces_[1].iov_len = kBegin;
+  pieces_.push_back({const_cast<uint32_t*>(reply_.attribute_timeout), kEnd - kBegin});
+  pieces_.push_back({reply_.body[0].mutable_data() + kEnd, sizeof(fuse_attr_out) - kEnd});
 }
 
 void ReplyMessage::write_to(FuseDevice& device) const {

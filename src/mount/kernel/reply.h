@@ -15,6 +15,8 @@ struct Reply {
   int error_number = 0;                  // An errno, or zero.
   BufferChain body;
   std::shared_ptr<WriteFlag> is_written;  // If not null, it is set once the kernel has the reply.
+  // If not null, the body is a fuse_attr_out, and the kernel reads `attr_valid_nsec` from here.
+  const uint32_t* attribute_timeout = nullptr;
 };
 
 // A Reply in the form that /dev/fuse takes.

@@ -3,26 +3,14 @@
 #include "base/assert.h"
 
 namespace quorumfs::mount {
-namespace {
 
-// Of CPU time. One tick could be a rounding step.
-constexpr uint64_t kMinProgressTicks = 2;
-
-}  // namespace
-
-// Writing a reply makes its caller runnable. Until it has applied the reply, it neither sleeps
-// interruptibly nor runs in user mode. It becomes unobservable only by a call of its own.
-ReplyProgress ObservedReply::check_progress(MetadataKernel& kernel, pid_t thread_id) {
-  if (!*is_written) return ReplyProgress::pending;
-  const ThreadState state = kernel.read_caller_state(thread_id).value_or(ThreadState());
-  if (!first_state) first_state = state;
-  if (state.activity == ThreadActivity::idle ||
-      state.user_ticks >= first_state->user_ticks + kMinProgressTicks) {
-    return ReplyProgress::applied;
-  }
-  const bool has_run = state.activity == ThreadActivity::blocked ||
-                       state.system_ticks >= first_state->system_ticks + kMinProgressTicks;
-  return has_run ? ReplyProgress::resumed : ReplyProgress::pending;
+// A caller becomes unobservable only by a call of its own.
+ReplyProgress check_progress(MetadataKernel& kernel, SentReply& reply) {
+  if (!*reply.is_written) return ReplyProgress::pending;
+  const ReplyState state =
+      reply.record_thread_state(kernel.read_caller_state(reply.thread_id).value_or(ThreadState()));
+  if (state == ReplyState::pending) return ReplyProgress::pending;
+  return state == ReplyState::applied ? ReplyProgress::applied : ReplyProgress::resumed;
 }
 
 CallerTable::CallerTable(MetadataKernel& kernel, SavedGrants& saved,
@@ -34,7 +22,8 @@ CallerTable::CallerTable(MetadataKernel& kernel, SavedGrants& saved,
   for (size_t index = 0; index < callers_.size(); ++index) {
     const pid_t thread_id = saved.granted_threads[index];
     if (thread_id == kAnonymousThreadId) continue;
-    callers_[index] = {.thread_id = thread_id, .progress = {std::make_shared<WriteFlag>(true)}};
+    callers_[index] = {.thread_id = thread_id,
+                       .progress = {thread_id, std::make_shared<WriteFlag>(true)}};
     replies_.emplace(InodeId{}, ReplyKind::lookup, index);
   }
 }
@@ -69,16 +58,17 @@ void CallerTable::add_reply(Upcall& upcall, InodeId inode, ReplyKind kind) {
   replies_.emplace(inode, kind, index);
   saved_.granted_threads[index] = thread_id;
   if (!upcall.is_reply_written) upcall.is_reply_written = std::make_shared<WriteFlag>();
-  caller.progress = {upcall.is_reply_written};
+  caller.progress = {thread_id, upcall.is_reply_written};
 }
 
-ReplyProgress CallerTable::check_replies(InodeId inode, ReplyKind kind) {
+ReplyProgress CallerTable::check_replies(InodeId inode, ReplyKind kind,
+                                         ReplyProgress final_progress) {
   ReplyProgress progress = ReplyProgress::applied;
   for (size_t next_index = 0;;) {
     const auto reply = replies_.lower_bound({inode, kind, next_index});
     if (reply == replies_.end() || *reply >= std::tuple(inode, kind, SIZE_MAX)) return progress;
     const size_t index = std::get<size_t>(*reply);
-    progress = std::min(progress, check_reply(index));
+    progress = std::min(progress, check_reply(index, final_progress));
     next_index = index + 1;
   }
 }
@@ -87,10 +77,10 @@ bool CallerTable::has_thread(pid_t thread_id) const {
   return thread_id != kAnonymousThreadId && callers_[get_index(thread_id)].thread_id == thread_id;
 }
 
-ReplyProgress CallerTable::check_reply(size_t index) {
+ReplyProgress CallerTable::check_reply(size_t index, ReplyProgress final_progress) {
   Caller& caller = callers_[index];
-  const ReplyProgress progress = caller.progress.check_progress(kernel_, caller.thread_id);
-  if (progress == ReplyProgress::applied) remove_reply(index);
+  const ReplyProgress progress = check_progress(kernel_, caller.progress);
+  if (progress >= final_progress) remove_reply(index);
   return progress;
 }
 

@@ -18,18 +18,14 @@ enum class ReplyProgress : uint8_t {
 };
 
 enum class ReplyKind : uint8_t {
-  lookup,      // Its inode is the child.
+  lookup,      // Its inode is the child, or for EntryGates the directory.
+  absence,     // Of a LOOKUP. Its inode is the directory.
   listing,     // Its inode is the directory.
   attributes,  // Of a GETATTR.
 };
 
-// A reply whose caller is observed in /proc.
-struct ObservedReply {
-  ReplyProgress check_progress(MetadataKernel& kernel, pid_t thread_id);
-
-  std::shared_ptr<WriteFlag> is_written;
-  std::optional<ThreadState> first_state;  // After the reply was written.
-};
+// Reads /proc for a `reply` whose caller was observable.
+ReplyProgress check_progress(MetadataKernel& kernel, SentReply& reply);
 
 // Learns when the kernel has applied a reply, which happens whenever its caller next runs. The
 // usual proof is that thread's next request, and otherwise its state in /proc. Each thread has at
@@ -61,7 +57,15 @@ class CallerTable {
   void add_reply(Upcall& upcall, InodeId inode, ReplyKind kind);
 
   // Returns the least progress among those replies. It reads /proc for each that is on record.
-  ReplyProgress check_replies(InodeId inode, ReplyKind kind);
+  ReplyProgress check_replies(InodeId inode, ReplyKind kind) {
+    return check_replies(inode, kind, ReplyProgress::applied);
+  }
+
+  // The same for replies that cannot block before they take effect, so that each whose caller has
+  // resumed counts as applied. Returns true if none is left.
+  bool retire_resumed_replies(InodeId inode, ReplyKind kind) {
+    return check_replies(inode, kind, ReplyProgress::resumed) != ReplyProgress::pending;
+  }
 
  private:
   struct Caller {
@@ -70,12 +74,14 @@ class CallerTable {
     uint64_t previous_arrival_number = 0;
     uint64_t arrival_number = 0;
     Reply reply;
-    ObservedReply progress;  // Its flag is null unless `reply` is on record.
+    SentReply progress;  // Its flag is null unless `reply` is on record.
   };
 
   static size_t get_index(pid_t thread_id) { return thread_id % kCallerSlotCount; }
   bool has_thread(pid_t thread_id) const;
-  ReplyProgress check_reply(size_t index);
+  // Both remove each reply that has made `final_progress`.
+  ReplyProgress check_replies(InodeId inode, ReplyKind kind, ReplyProgress final_progress);
+  ReplyProgress check_reply(size_t index, ReplyProgress final_progress = ReplyProgress::applied);
   void remove_reply(size_t index);
 
   MetadataKernel& kernel_;

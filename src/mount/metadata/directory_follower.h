@@ -29,6 +29,9 @@ class DirectoryFollower {
 
   // Reports that a process may have entered a directory unnoticed.
   virtual void request_scan() = 0;
+
+  // Returns once each directory that a process has entered before this call is followed.
+  virtual Task<> scan_processes() = 0;
 };
 
 }  // namespace quorumfs::mount

@@ -11,10 +11,13 @@ namespace quorumfs::mount {
 
 DirectoryTable::DirectoryTable(SavedSlots<SavedDirectory>& saved) : slots_(saved) {
   for (SavedDirectory* slot : slots_.list_slots()) {
-    directories_.try_emplace(slot->key).first = {.parent = {slot->parent, 0},
-                                                 .name_hash = slot->name_hash,
-                                                 .reference_count = slot->reference_count,
-                                                 .saved = slot};
+    directories_.try_emplace(slot->key).first = {
+        .parent = {slot->parent, 0},
+        .name_hash = slot->name_hash,
+        .reference_count = slot->reference_count,
+        .saved = slot,
+        .has_had_attribute_grant = slot->has_had_attribute_grant};
+    if (slot->has_had_entry_grant) record_entry_grant(slot->key, MonotonicTime());
   }
 }
 
@@ -25,6 +28,8 @@ void DirectoryTable::save_directory(InodeId directory, Directory& entry) {
   entry.saved->parent = entry.move.alias_number != 0 ? entry.move.old_parent : entry.parent.first;
   entry.saved->name_hash = entry.name_hash;
   entry.saved->reference_count = entry.reference_count;
+  entry.saved->has_had_entry_grant = entry.granted_key != EntryKey();
+  entry.saved->has_had_attribute_grant = entry.has_had_attribute_grant;
   entry.saved->key = directory;
 }
 
@@ -32,9 +37,26 @@ void DirectoryTable::add_reference(InodeId directory, const Node& parent, std::s
   const auto [entry, is_new] = directories_.try_emplace(directory);
   if (is_new) entry.parent = make_key(parent);
   if (entry.parent != make_key(parent)) record_lookup(directory, parent);
-  entry.name_hash = compute_checksum(name);
+  set_entry(directory, entry, parent, name);
   ++entry.reference_count;
   save_directory(directory, entry);
+}
+
+void DirectoryTable::set_entry(InodeId directory, Directory& entry, const Node& parent,
+                               std::string_view name) {
+  entry.parent = make_key(parent);
+  entry.name_hash = compute_checksum(name);
+  if (entry.granted_key != EntryKey{parent.inode, entry.name_hash}) {
+    forget_entry_grant(directory, entry);
+  }
+}
+
+void DirectoryTable::forget_entry_grant(InodeId directory, Directory& entry) {
+  if (entry.granted_key == EntryKey()) return;
+  const auto granted = granted_entries_.find(std::exchange(entry.granted_key, {}));
+  if (granted != granted_entries_.end() && granted->second.directory == directory) {
+    granted_entries_.erase(granted);
+  }
 }
 
 void DirectoryTable::remove_references(InodeId directory, uint64_t reference_count) {
@@ -44,6 +66,7 @@ void DirectoryTable::remove_references(InodeId directory, uint64_t reference_cou
   entry->reference_count -= std::min<uint64_t>(reference_count, entry->reference_count);
   if (entry->reference_count > 0) return save_directory(directory, *entry);
   if (entry->saved != nullptr) slots_.release_slot(*entry->saved);
+  forget_entry_grant(directory, *entry);
   directories_.erase(directory);
 }
 
@@ -103,8 +126,7 @@ DirectoryTable::Move* DirectoryTable::record_lookup(InodeId directory, const Nod
 void DirectoryTable::record_rename(InodeId directory, const Node& parent, std::string_view name) {
   Directory* entry = directories_.find(directory);
   if (entry == nullptr) return;
-  entry->parent = make_key(parent);
-  entry->name_hash = compute_checksum(name);
+  set_entry(directory, *entry, parent, name);
   entry->move.thread_id = 0;  // Its lookup was in the old parent.
   save_directory(directory, *entry);
   ++entry->move_count;
@@ -134,6 +156,40 @@ void DirectoryTable::confirm_move(const Node& node, pid_t thread_id) {
   if (entry == nullptr || entry->move.thread_id != thread_id) return;
   entry->move = {};
   save_directory(node.inode, *entry);
+}
+
+void DirectoryTable::record_attribute_grant(InodeId directory) {
+  Directory& entry = directories_.at(directory);
+  entry.has_had_attribute_grant = true;
+  save_directory(directory, entry);
+}
+
+void DirectoryTable::record_entry_grant(InodeId directory, MonotonicTime time) {
+  Directory& entry = directories_.at(directory);
+  entry.granted_key = {entry.parent.first, entry.name_hash};
+  granted_entries_[entry.granted_key] = {directory, time};
+  save_directory(directory, entry);
+}
+
+bool DirectoryTable::is_saved(InodeId directory) {
+  const Directory* entry = directories_.find(directory);
+  return entry != nullptr && entry->saved != nullptr;
+}
+
+bool DirectoryTable::has_had_attribute_grant(InodeId directory) {
+  const Directory* entry = directories_.find(directory);
+  return entry != nullptr && entry->has_had_attribute_grant;
+}
+
+bool DirectoryTable::has_had_entry_grant(InodeId directory) {
+  const Directory* entry = directories_.find(directory);
+  return entry != nullptr && entry->granted_key != EntryKey();
+}
+
+std::optional<DirectoryTable::GrantedEntry> DirectoryTable::find_granted_entry(
+    InodeId parent, std::string_view name) const {
+  const auto granted = granted_entries_.find(EntryKey{parent, compute_checksum(name)});
+  return granted != granted_entries_.end() ? std::optional(granted->second) : std::nullopt;
 }
 
 uint32_t DirectoryTable::allocate_alias_number() {

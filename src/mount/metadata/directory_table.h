@@ -64,6 +64,26 @@ class DirectoryTable {
   // A request about `node` from the thread that attempted its move proves that the move succeeded.
   void confirm_move(const Node& node, pid_t thread_id);
 
+  // True if the next daemon would know `directory` and its grants.
+  bool is_saved(InodeId directory);
+
+  // Both record that a reply about a referenced `directory` has a timeout.
+  void record_attribute_grant(InodeId directory);
+  void record_entry_grant(InodeId directory, MonotonicTime time);
+
+  // True if a walk may ever have passed `directory` without a GETATTR.
+  bool has_had_attribute_grant(InodeId directory);
+
+  // True if a call may have found `directory` without a LOOKUP, under the name that it has now.
+  bool has_had_entry_grant(InodeId directory);
+
+  // The directory that a call may have found without a LOOKUP, and the time of its last grant.
+  struct GrantedEntry {
+    InodeId directory{};
+    MonotonicTime time;
+  };
+  std::optional<GrantedEntry> find_granted_entry(InodeId parent, std::string_view name) const;
+
   // Never returns zero.
   uint32_t allocate_alias_number();
 
@@ -73,6 +93,7 @@ class DirectoryTable {
 
  private:
   using ParentKey = std::pair<InodeId, uint32_t>;
+  using EntryKey = std::pair<InodeId, uint64_t>;  // The parent and the hash of the name.
 
   struct Directory {
     ParentKey parent;
@@ -81,13 +102,18 @@ class DirectoryTable {
     uint32_t move_count = 0;
     Move move;
     SavedDirectory* saved = nullptr;
+    EntryKey granted_key;  // Zeros unless its entry was granted, and has not moved since.
+    bool has_had_attribute_grant = false;
   };
 
   static ParentKey make_key(const Node& parent) { return {parent.inode, parent.alias_number}; }
   void save_directory(InodeId directory, Directory& entry);
+  void set_entry(InodeId directory, Directory& entry, const Node& parent, std::string_view name);
+  void forget_entry_grant(InodeId directory, Directory& entry);
 
   SlotPool<SavedDirectory> slots_;
   ShardedMap<absl::flat_hash_map<InodeId, Directory>> directories_;
+  absl::flat_hash_map<EntryKey, GrantedEntry> granted_entries_;
   uint64_t rename_count_ = 0;
   uint32_t last_alias_number_ = 0;
 };

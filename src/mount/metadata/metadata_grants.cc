@@ -80,10 +80,7 @@ void MetadataGrants::record_attributes(const Attributes& attributes) {
 void MetadataGrants::remove_references(InodeId inode, uint64_t reference_count) {
   copies_.remove_references(inode, reference_count);
   // A late reply may create the inode again, with older attributes.
-  if (Record* record = find_record(inode)) {
-    record->version.record_change(callers_, /*are_older_replies_discarded=*/false);
-    record->permissions = record->version;
-  }
+  if (Record* record = find_record(inode)) record->applied.reset(callers_);
 }
 
 std::optional<Result<Attributes>> MetadataGrants::find_cached_entry(const Caller& caller,
@@ -101,12 +98,12 @@ bool MetadataGrants::grant_attributes(Upcall& upcall, const Attributes& file) {
   Record* record = is_directory || copies_.is_only_version(file) ? hold_record(file) : nullptr;
   if (record == nullptr) return false;
   // The callers so far may have been short programs, which make no further request.
-  if (is_directory && !record->version.is_applied() &&
+  if (is_directory && !record->applied.version.is_applied() &&
       runtime_.get_time() >= record->change_time + kMinUnchangedTime) {
     callers_.check_replies(file.inode, ReplyKind::attributes);
   }
   if (grant_held_attributes(*record)) return true;
-  if (!record->version.is_applied() && callers_.can_track_thread(upcall.thread_id)) {
+  if (!record->applied.version.is_applied() && callers_.can_track_thread(upcall.thread_id)) {
     callers_.add_reply(upcall, file.inode, ReplyKind::attributes);
   }
   return false;
@@ -182,8 +179,7 @@ MetadataGrants::Record* MetadataGrants::hold_record(const Attributes& attributes
     record->hold = std::move(hold);
     record->saved = &inode_slots_.acquire_slot();
     record->saved->key = attributes.inode;
-    record->version.record_change(callers_, /*are_older_replies_discarded=*/false);
-    record->permissions = record->version;
+    record->applied.reset(callers_);
   }
   QFS_ASSERT(record->attributes == attributes, "a change was missed: inode={}", attributes.inode);
   record->unlink();
@@ -193,12 +189,10 @@ MetadataGrants::Record* MetadataGrants::hold_record(const Attributes& attributes
 }
 
 bool MetadataGrants::grant_held_attributes(Record& record) {
-  if (copies_.is_only_version(record.attributes)) {
-    record.version.mark_applied();
-    record.permissions.mark_applied();
-  }
+  if (copies_.is_only_version(record.attributes)) record.applied.mark_applied();
   const Attributes& file = record.attributes;
-  if (!record.version.is_applied() || (S_ISDIR(file.mode) && !may_skip_checks(file.inode))) {
+  if (!record.applied.version.is_applied() ||
+      (S_ISDIR(file.mode) && !may_skip_checks(file.inode))) {
     return false;
   }
   record.has_granted_attributes = true;
@@ -222,7 +216,7 @@ bool MetadataGrants::may_grant_entry(InodeId parent, bool is_directory) {
   }
   const MonotonicTime now = runtime_.get_time();
   directory->is_contended &= now < directory->change_time + kContendedChangePeriod;
-  return !directory->is_contended && directory->permissions.is_applied() &&
+  return !directory->is_contended && directory->applied.permissions.is_applied() &&
          (is_directory || now >= directory->change_time + kChangePeriod) &&
          kernel_.can_expire_entries() &&
          (holder_.is_root_allowed() ||
@@ -258,29 +252,23 @@ SavedEntry& MetadataGrants::save_entry(InodeId parent, std::string_view name, In
 void MetadataGrants::record_applied_reply(const CallerTable::Reply& reply) {
   Record* record = reply.kind == ReplyKind::attributes ? find_record(reply.inode) : nullptr;
   if (record == nullptr) return;
-  record->version.record_reply(callers_, reply);
-  record->permissions.record_reply(callers_, reply);
+  record->applied.record_reply(callers_, reply);
 }
 
 // The kernel has, or is about to get, other attributes than it should have from now on.
 void MetadataGrants::record_other_version(Record& record, const Attributes& other,
                                           bool is_invalidated) {
-  record.version.record_change(callers_, is_invalidated);
-  if (!has_same_permissions(record.attributes, other)) record.permissions = record.version;
+  record.applied.record_change(callers_, !has_same_permissions(record.attributes, other),
+                               is_invalidated);
 }
 
 // Returns true if the replies so far are discarded. After a GETATTR whose reply is discarded, the
 // kernel checks the permissions that it had before. So those must have been right until now.
 bool MetadataGrants::invalidate_attributes(Record& record) {
-  if (!record.has_granted_attributes && !record.permissions.is_applied()) return false;
+  if (!record.has_granted_attributes && !record.applied.permissions.is_applied()) return false;
   if (!kernel_.invalidate_attributes(record.attributes.inode)) return false;
-  record_invalidation(record);
+  record.applied.record_invalidation(callers_);
   return true;
-}
-
-void MetadataGrants::record_invalidation(Record& record) {
-  record.version.record_invalidation(callers_);
-  record.permissions.record_invalidation(callers_);
 }
 
 bool MetadataGrants::has_same_permissions(const Attributes& file, const Attributes& other) {

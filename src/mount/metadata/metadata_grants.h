@@ -5,7 +5,7 @@
 
 #include "client/client.h"
 #include "client/inode_holder.h"
-#include "mount/metadata/applied_fact.h"
+#include "mount/metadata/applied_attributes.h"
 #include "mount/metadata/attribute_copies.h"
 #include "mount/metadata/caller_table.h"
 #include "mount/metadata/directory_follower.h"
@@ -115,9 +115,7 @@ class MetadataGrants {
 
     bool has_granted_attributes = false;  // Since they last changed.
 
-    // That the kernel's inode has exactly `attributes`, and that it has their mode and owner.
-    AppliedFact version;
-    AppliedFact permissions;
+    AppliedAttributes applied;
 
     // The remaining fields are for directories.
     MonotonicTime use_time;
@@ -149,7 +147,6 @@ class MetadataGrants {
   SavedEntry& save_entry(InodeId parent, std::string_view name, InodeId inode);
   void record_applied_reply(const CallerTable::Reply& reply);
   bool invalidate_attributes(Record& record);
-  void record_invalidation(Record& record);
   void record_other_version(Record& record, const Attributes& other, bool is_invalidated);
   static bool has_same_permissions(const Attributes& file, const Attributes& other);
 

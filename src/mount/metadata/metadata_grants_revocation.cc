@@ -71,7 +71,7 @@ std::vector<MetadataGrants::Change> MetadataGrants::plan_changes(
     const bool may_have_moved = record.entry != nullptr && may_have_changed(*record.entry);
     // Without an invalidation of its attributes, only a lookup drops its ACL.
     const bool may_keep_acl =
-        !record.permissions.is_applied() && (has_acl(record.attributes) || has_acl(file));
+        !record.applied.permissions.is_applied() && (has_acl(record.attributes) || has_acl(file));
     changes.push_back(
         {.attributes = file,
          .ends_entry = ends_record || may_have_moved || may_keep_acl,
@@ -240,7 +240,7 @@ bool MetadataGrants::prepare_move(InodeId directory, std::span<const InodeId> pa
 // The directory's lock proves that each fresh LOOKUP and READDIRPLUS was applied.
 void MetadataGrants::record_expiry(const SavedEntry& entry) {
   if (late_inodes_.erase(entry.inode) == 0 || !kernel_.invalidate_attributes(entry.inode)) return;
-  if (Record* record = find_record(entry.inode)) record_invalidation(*record);
+  if (Record* record = find_record(entry.inode)) record->applied.record_invalidation(callers_);
 }
 
 // A fresh lookup can still create a directory's inode with a timeout, but that has no entries yet.

@@ -82,8 +82,7 @@ Task<> MoveBarriers::wait_briefly(Barrier& barrier) {
 bool MoveBarriers::try_lower_barrier(Barrier& barrier) {
   if (!barrier.thread_id) return false;
   Reply& reply = replies_.at(*barrier.thread_id);
-  if (barrier.is_unlocked ||
-      reply.progress.check_progress(kernel_, *barrier.thread_id) != ReplyProgress::pending) {
+  if (barrier.is_unlocked || check_progress(kernel_, reply.progress) != ReplyProgress::pending) {
     reply.barrier.reset();
     return true;
   }
@@ -107,7 +106,7 @@ void MoveBarriers::record_reply(Upcall& upcall, Reply reply) {
   }
   if (!upcall.is_reply_written) upcall.is_reply_written = std::make_shared<WriteFlag>();
   reply.time = runtime_.get_time();
-  reply.progress = {upcall.is_reply_written};
+  reply.progress = {upcall.thread_id, upcall.is_reply_written};
   if (reply.barrier) reply.barrier->thread_id = upcall.thread_id;
   replies_[upcall.thread_id] = std::move(reply);
 }
@@ -116,7 +115,7 @@ bool MoveBarriers::check_replies(const ReplyFilter& is_selected, ReplyIds& idle)
   bool has_pending_reply = false;
   for (auto& [thread_id, reply] : replies_) {
     if (!is_selected(reply)) continue;
-    const ReplyProgress progress = reply.progress.check_progress(kernel_, thread_id);
+    const ReplyProgress progress = check_progress(kernel_, reply.progress);
     has_pending_reply |= progress == ReplyProgress::pending;
     if (progress == ReplyProgress::applied) idle.emplace_back(thread_id, reply.progress.is_written);
   }
@@ -149,11 +148,11 @@ Task<> MoveBarriers::wait_for_callers(ReplyFilter is_selected) {
 // A starved thread can take minutes to show progress, but its stack usually rules it out.
 Task<> MoveBarriers::wait_for_busy_threads() {
   std::vector<pid_t> thread_ids = co_await kernel_.list_busy_threads();
-  absl::flat_hash_map<pid_t, ObservedReply> observations;
+  absl::flat_hash_map<pid_t, SentReply> observations;
   const auto has_run = [&](pid_t thread_id) {
-    ObservedReply& observation = observations[thread_id];
-    if (!observation.is_written) observation.is_written = std::make_shared<WriteFlag>(true);
-    return observation.check_progress(kernel_, thread_id) != ReplyProgress::pending;
+    SentReply& observation = observations[thread_id];
+    if (!observation.is_written) observation = {thread_id, std::make_shared<WriteFlag>(true)};
+    return check_progress(kernel_, observation) != ReplyProgress::pending;
   };
   for (std::erase_if(thread_ids, has_run); !thread_ids.empty();
        std::erase_if(thread_ids, has_run)) {

@@ -58,7 +58,7 @@ class MoveBarriers {
     InodeId directory{};
     ReplyKind kind = ReplyKind::lookup;
     MonotonicTime time;
-    ObservedReply progress;
+    SentReply progress;
     std::shared_ptr<Barrier> barrier;  // Null unless it moves an entry.
   };
 

@@ -39,6 +39,8 @@ struct SavedDirectory {
   InodeId parent;
   uint64_t name_hash;  // Must be the same in every process, which absl::Hash is not.
   uint64_t reference_count;
+  bool has_had_entry_grant;
+  bool has_had_attribute_grant;
 };
 
 // A slot is free while its `key` is zero, so that is written last.
@@ -63,7 +65,19 @@ struct SavedGrants {
   std::array<std::atomic<pid_t>, kCallerSlotCount> granted_threads;
   // The threads whose calls the kernel may be repeating after ESTALE, or zeros.
   std::array<std::atomic<pid_t>, kCallerSlotCount> restarted_threads;
+  // Set while the kernel may have anything from a WindowGrants. `inodes` are then its own.
+  std::atomic<bool> has_window_grants;
 };
+
+// Makes each walk wait for a GETATTR, and voids the grants in the replies that are not applied yet.
+// Any process may call it, with a function like MetadataKernel::invalidate_attributes.
+template <typename Function>
+void end_window_grants(const SavedGrants& saved, Function invalidate_attributes) {
+  if (!saved.has_window_grants) return;
+  for (const SavedInode& slot : std::span(saved.inodes.slots).first(saved.inodes.used_count)) {
+    if (const InodeId inode = slot.key; inode != InodeId{}) invalidate_attributes(inode);
+  }
+}
 
 // Allocates the slots of a SavedSlots.
 template <typename Slot>

@@ -2,6 +2,7 @@
 
 #include "client/routing/query_answer.h"
 #include "io/posix_time.h"
+#include "mount/operations/grant_operations.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/path_errors.h"
 #include "mount/operations/shared_directories.h"
@@ -60,6 +61,7 @@ Task<Result<Attributes>> get_live_attributes(Request& request, fuse_file_info in
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info) {
   const Node& node = request.node;
   CacheOwner& cache = request.mount.cache;
+  if (WindowGrants* grants = request.find_window_grants()) co_await grants->pass_gate(node.inode);
   BarrierChains& chains = request.mount.barrier_chains;
   request.upcall.barrier.is_passed =
       request.previous_link && co_await chains.continues_with_attributes(
@@ -110,9 +112,7 @@ Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info
   record_size(*result);
   fuse_attr_out reply = make_attribute_reply(
       request, node.is_snapshot_list() ? make_snapshot_list_attributes(*result) : *result);
-  if (grants != nullptr && grants->grant_attributes(request.upcall, *result)) {
-    reply.attr_valid = kGrantSeconds;
-  }
+  if (info.fh == 0) grant_attributes(request, *result, reply);
   co_return reply;
 }
 

@@ -10,8 +10,8 @@
 namespace quorumfs::mount {
 
 // Passes a read barrier from one request of a thread to its next, if both belong to one system
-// call. The kernel does not say so, but caches no attributes or names of a mount that needs
-// barriers, so its path walk has a fixed order. See journal/call-barriers.md.
+// call. The kernel does not say so, but its path walk has a fixed order wherever it has no granted
+// attributes. See journal/call-barriers.md.
 class BarrierChains {
  public:
   // What a request that has passed a barrier leaves for the next one.
@@ -24,6 +24,9 @@ class BarrierChains {
 
   // Call it for each request. Any that does not renew the link ends the chain.
   std::optional<Link> take_link(pid_t thread_id);
+
+  // Call it once granted attributes have ended. Any thread may have begun a call with them.
+  void clear_links() { links_.clear(); }
 
   // Call it before the reply. It does nothing unless `upcall` has passed a barrier.
   void renew_link(const Upcall& upcall) { store_link(upcall, {}); }

@@ -1,5 +1,6 @@
 #include <dirent.h>
 
+#include "mount/operations/grant_operations.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/snapshot_list.h"
 

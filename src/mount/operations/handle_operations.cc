@@ -1,6 +1,7 @@
 // The opening and closing of existing files.
 #include <absl/cleanup/cleanup.h>
 
+#include "mount/operations/grant_operations.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/staging_operations.h"
 
@@ -68,9 +69,8 @@ Task<Result<fuse_open_out>> open_file(Request& request, fuse_file_info info) {
   if (mount.cache.is_text_busy(node.inode, access_mask)) co_return ErrorCode::busy;
   client::FileHandle& file = *handle;
   const Attributes& attributes = file.get_version().attributes;
-  if (mount.grants != nullptr && node.has_own_id() && mount.grants->is_only_version(attributes)) {
-    request.upcall.only_sent_size = attributes.size;
-  }
+  if ((access_mask & W_OK) != 0) end_attribute_grant(request);
+  if (has_only_version(request, attributes)) request.upcall.only_sent_size = attributes.size;
   QFS_CO_TRY(mount.cache.add_opened_handle(request.upcall, file, access_mask));
   fuse_open_out reply = register_file(mount, node, std::move(handle), access_mask);
   absl::Cleanup undo_open = [&] { unregister_file(request, reply.fh); };

@@ -17,6 +17,7 @@ class LookupHistory {
     InodeId inode{};               // Zero if the lookup failed or was answered with an alias.
     uint64_t rename_count = 0;     // Of the whole history, at the time of the lookup.
     bool has_other_names = false;  // The inode is no directory, and has several links.
+    MonotonicTime time;
   };
 
   // The result of the thread's last CREATE, until its second GETATTR after that.
@@ -70,7 +71,7 @@ class LookupHistory {
   // Returns the thread's last lookup of another name. Its inode is zero if record_rename or
   // record_walked_entry has proved that it belongs to another call.
   const Lookup& record_lookup(pid_t thread_id, InodeId parent, std::string_view name, InodeId inode,
-                              bool has_other_names) {
+                              bool has_other_names, MonotonicTime time) {
     Lookups& lookups = get_lookups(thread_id);
     // The kernel repeats a lookup whose result differs from its cached entry.
     if (lookups.current.entry.parent != parent || lookups.current.entry.name != name) {
@@ -81,6 +82,7 @@ class LookupHistory {
     lookups.current.inode = inode;
     lookups.current.has_other_names = has_other_names;
     lookups.current.rename_count = rename_count_;
+    lookups.current.time = time;
     const auto rename = last_renames_.find(lookups.previous.entry.parent);
     if (rename != last_renames_.end() && rename->second > lookups.previous.rename_count) {
       lookups.previous.inode = {};

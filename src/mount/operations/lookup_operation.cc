@@ -1,4 +1,5 @@
 #include "mount/coherence/run_until.h"
+#include "mount/operations/grant_operations.h"
 #include "mount/operations/node_aliases.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/path_errors.h"
@@ -73,6 +74,12 @@ Task<Result<Attributes>> look_up_in_source(Request& request, LookupSource source
 Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   client::Client& client = request.mount.client;
   const Node& parent = request.node;
+  // A current answer suits every call, which saves the read of /proc.
+  if (WindowGrants* grants = request.find_window_grants();
+      grants && client.is_lagging() && grants->is_name_current(parent.inode, name)) {
+    auto answer = client.find_cached_entry(request.get_minimal_caller(), parent.inode, name);
+    if (answer) co_return std::move(*answer);
+  }
   const LookupSource source = co_await choose_lookup_source(request);
   if (parent.is_live() && source == LookupSource::view) {
     const Caller caller = request.get_minimal_caller();
@@ -134,16 +141,9 @@ EntryTask look_up_file(Request& request, const char* name) {
     directories.record_invalidation(thread_id, {request.node.inode, name}, followed_directory);
   }
   const bool is_second_name = co_await is_second_rename_name(request, name, result);
-  MetadataGrants* grants = request.find_grants();
-  if (grants != nullptr)
+  if (request.find_grants() != nullptr)
     request.mount.listings.record_lookup(request.context.pid, request.node.inode);
-  if (!result) {
-    const bool is_granted = grants != nullptr && grants->grant_absence(request.get_minimal_caller(),
-                                                                       request.node.inode, name);
-    const uint64_t entry_seconds =
-        is_granted ? kGrantSeconds : CacheOwner::get_entry_seconds(request.node);
-    if (entry_seconds > 0) co_return fuse_entry_out{.nodeid = 0, .entry_valid = entry_seconds};
-  }
+  if (const auto reply = result ? std::nullopt : grant_absence(request, name)) co_return *reply;
   const Attributes attributes = QFS_CO_TRY(std::move(result));
   // No OPENDIR follows.
   if (S_ISREG(attributes.mode) && is_writable_and_lagging(request)) {
@@ -152,9 +152,7 @@ EntryTask look_up_file(Request& request, const char* name) {
   const Node node = co_await choose_node(request, name, attributes, is_second_name);
   if (S_ISDIR(attributes.mode)) co_await prepare_directory_entry(request, node, name);
   fuse_entry_out reply = make_entry_reply(request, node, attributes, name);
-  if (grants != nullptr && node.has_own_id()) {
-    apply_grant(grants->grant_entry(request.upcall, request.node.inode, name, attributes), reply);
-  }
+  if (node.has_own_id()) grant_entry(request, name, attributes, reply);
   co_return reply;
 }
 
@@ -185,6 +183,19 @@ EntryTask look_up_name(Request& request, const char* name) {
     return look_up_snapshot_name(request, name);
   }
   return look_up_file(request, name);
+}
+
+void forget_node(MountState& mount, uint64_t node_id, uint64_t reference_count) {
+  const Node node = mount.nodes.get_node(node_id);
+  mount.assigned_entries.remove_references(node, reference_count);
+  record_forget(mount, node, reference_count);
+  mount.cache.check_old_node(node_id);
+  if (node.is_live()) {
+    mount.permissions.remove_references(node_id, node.inode, reference_count);
+    mount.special_files.remove_references(node.inode, reference_count);
+  }
+  mount.nodes.release_id(node_id, reference_count);
+  mount.cached_directories.remove_references(InodeId{node_id}, reference_count);
 }
 
 }  // namespace quorumfs::mount

@@ -17,6 +17,7 @@
 #include "mount/metadata/listing_policy.h"
 #include "mount/metadata/metadata_grants.h"
 #include "mount/metadata/move_barriers.h"
+#include "mount/metadata/window_grants.h"
 #include "mount/operations/background_queue.h"
 #include "mount/operations/barrier_chains.h"
 #include "mount/operations/link_removals.h"
@@ -83,7 +84,7 @@ struct MountState {
   Runtime& runtime;
   client::Client& client;
   CacheOwner& cache;
-  MetadataGrants* grants;  // Null unless the mount is lagging.
+  MetadataGrants* grants;  // Null unless the mount is read-only and lagging.
   PermissionTable& permissions;
   MoveBarriers& moves;
   PathWalker& walker;
@@ -106,6 +107,7 @@ struct MountState {
   EntryTable assigned_entries;
   WorkingDirectories working_directories{client,           grants,  walker, cached_directories,
                                          assigned_entries, lookups, moves};
+  std::optional<WindowGrants> window_grants;  // Never together with `grants`.
   HandleTable<OpenFile> files{restart_state.get_generation()};
   HandleTable<OpenDirectory> directories{restart_state.get_generation()};
 

@@ -1,5 +1,6 @@
 #include <cstdio>
 
+#include "mount/operations/grant_operations.h"
 #include "mount/operations/mapped_stores.h"
 #include "mount/operations/operations.h"
 #include "mount/operations/staging_operations.h"
@@ -30,7 +31,10 @@ void record_locked_entry(Request& request, const Node& parent, std::string_view 
 InodeId prepare_removal(Request& request, const Location& location) {
   MountState& mount = request.mount;
   const EntryTable::Entry entry{location.base, location.path};
-  const LookupHistory::Lookup& lookup = mount.lookups.get_lookups(request.context.pid).current;
+  const LookupHistory::Lookups& lookups = mount.lookups.get_lookups(request.context.pid);
+  const InodeId directory = find_unreported_directory(request, lookups, location);
+  if (directory != InodeId{}) return directory;
+  const LookupHistory::Lookup& lookup = lookups.current;
   const std::optional<Node> node =
       lookup.entry == entry
           ? mount.assigned_entries.find_node(entry, lookup.inode).value_or(Node{lookup.inode})
@@ -90,6 +94,8 @@ Result<operation::RenameMode> to_rename_mode(unsigned flags) {
 // Returns the inode that the kernel has found at `location` for a rename, or zero.
 InodeId find_renamed_inode(const Request& request, const LookupHistory::Lookups& lookups,
                            const Location& location) {
+  const InodeId directory = find_unreported_directory(request, lookups, location);
+  if (directory != InodeId{}) return directory;
   if (request.context.pid == kAnonymousThreadId) {
     const auto node = request.mount.assigned_entries.find_node({location.base, location.path});
     return node && node->has_own_id() ? node->inode : InodeId{};
@@ -177,6 +183,7 @@ Task<Status> rename_file(Request& request, const char* name, fuse_ino_t new_pare
       run_removal(request, rename, rename.destination, target)));
   QFS_CO_TRY(co_await request.mount.cache.wait_for_view(request.upcall));
   const std::array parents{request.node.inode, exchanges ? new_parent.inode : InodeId{}};
+  if (auto& grants = request.mount.window_grants) co_await grants->prepare_rename(rename);
   co_await request.mount.moves.prepare_rename(request.upcall, parents, start_time);
   // The kernel moves the entries that it looked up, even if the names have changed since.
   request.mount.assigned_entries.record_rename(request.node, name, new_parent, new_name, exchanges);

@@ -117,16 +117,19 @@ Task<bool> is_second_rename_name(Request& request, std::string_view name,
   const InodeId inode = file ? file->inode : InodeId{};
   // For anonymous callers, see assign_node.
   if (thread_id == kAnonymousThreadId || !request.mount.client.is_writable()) co_return false;
-  const LookupHistory::Lookup& previous =
-      history.record_lookup(thread_id, request.node.inode, name, inode,
-                            file && !S_ISDIR(file->mode) && file->link_count > 1);
+  const LookupHistory::Lookup& previous = history.record_lookup(
+      thread_id, request.node.inode, name, inode,
+      file && !S_ISDIR(file->mode) && file->link_count > 1, request.mount.runtime.get_time());
   // A dead daemon may have answered the first lookup. Its name is not kept.
   const bool spans_restart = inode == request.mount.restart_state.record_lookup(
                                           thread_id, request.node.inode, name, inode);
-  if (inode == InodeId{} || (inode != previous.inode && !spans_restart) ||
-      !request.node.is_live()) {
-    co_return false;
-  }
+  if (inode == InodeId{} || !request.node.is_live()) co_return false;
+  // With a granted entry, the first lookup sends no request.
+  DirectoryTable& directories = request.mount.cached_directories;
+  const bool follows_grant = S_ISDIR(file->mode) && directories.has_had_entry_grant(inode) &&
+                             directories.may_move_entry(inode, request.node, name) &&
+                             !is_resolving_parent(thread_id);
+  if (inode != previous.inode && !spans_restart && !follows_grant) co_return false;
 
   const std::vector<EntryTable::Entry> first_names{previous.entry};
   const PathUse use = co_await find_path_use(request.mount.runtime, thread_id);

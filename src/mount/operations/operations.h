@@ -18,6 +18,8 @@ EntryTask look_up_name(Request& request, const char* name);
 // An open without O_DIRECTORY shows only at its OPENDIR that the view should not have resolved its
 // path. This then fails with stale_inode, after which the kernel resolves the path once more.
 Task<Status> check_directory_walk(const Request& request);
+// The kernel returns `reference_count` of the references that make_entry_reply has counted.
+void forget_node(MountState& mount, uint64_t node_id, uint64_t reference_count);
 
 // attribute_operations.cc
 Task<Result<fuse_attr_out>> get_attributes(Request& request, fuse_file_info info);

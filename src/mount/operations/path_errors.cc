@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "mount/kernel/kernel_version.h"
+#include "mount/operations/grant_operations.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -59,8 +60,7 @@ Task<Error> convert_lookup_error(const Request& request, std::string_view name, 
   }
   QFS_LOG(warning, "lookup failed: inode={} pid={}: {}", request.node.inode, request.context.pid,
           error);
-  MetadataGrants* grants = request.find_grants();
-  if (can_repeat && grants != nullptr) grants->end_attribute_grant(request.node.inode);
+  if (can_repeat) end_attribute_grant(request);
   co_return Error{can_repeat ? ErrorCode::interrupted : ErrorCode::no_memory};
 }
 

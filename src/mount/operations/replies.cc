@@ -4,6 +4,7 @@
 
 #include "chunk/chunk_codec.h"
 #include "io/posix_time.h"
+#include "mount/operations/grant_operations.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -61,7 +62,7 @@ Node make_node(const Node& relative, const Attributes& attributes) {
 }
 
 fuse_attr_out make_attribute_reply(Request& request, const Attributes& attributes) {
-  if (MetadataGrants* grants = request.find_grants()) grants->record_attributes(attributes);
+  record_sent_attributes(request.mount, request.node, attributes);
   // A reply without an inode number is a placeholder for an own thread, and is discarded.
   if (request.node.is_live() && attributes.inode != InodeId{}) {
     request.mount.permissions.record_reply(request.upcall.node_id, attributes);
@@ -73,9 +74,7 @@ fuse_attr_out make_attribute_reply(Request& request, const Attributes& attribute
 
 fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attributes& attributes,
                                 std::string_view name) {
-  if (request.mount.grants != nullptr && child.has_own_id()) {
-    request.mount.grants->add_reference(attributes);
-  }
+  record_reference(request.mount, child, attributes);
   return make_counted_entry_reply(request, child, attributes, name);
 }
 
@@ -99,18 +98,11 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
     sent.size =
         cache.record_size_reply(request.upcall, node_id, attributes.size, /*returns_entry=*/true);
   }
-  if (sent.size != attributes.size && request.mount.grants != nullptr && child.has_own_id()) {
-    request.mount.grants->record_attributes(sent);
-  }
+  if (sent.size != attributes.size) record_sent_attributes(request.mount, child, sent);
   return {.nodeid = node_id,
           .entry_valid = CacheOwner::get_entry_seconds(request.node),
           .attr_valid = CacheOwner::get_attribute_seconds(child),
           .attr = convert_attributes(request.mount, child, sent)};
-}
-
-void apply_grant(MetadataGrants::Grant grant, fuse_entry_out& reply) {
-  if (grant.has_entry) reply.entry_valid = kGrantSeconds;
-  if (grant.has_attributes) reply.attr_valid = kGrantSeconds;
 }
 
 }  // namespace quorumfs::mount

@@ -26,9 +26,6 @@ fuse_entry_out make_entry_reply(Request& request, const Node& child, const Attri
 fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
                                         const Attributes& attributes, std::string_view name);
 
-// Gives `reply` the timeouts that `grant` allows.
-void apply_grant(MetadataGrants::Grant grant, fuse_entry_out& reply);
-
 // Returns the bytes of a reply structure.
 template <typename T>
 std::string_view get_reply_bytes(const T& reply) {

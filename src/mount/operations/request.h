@@ -53,8 +53,11 @@ struct Request {
     co_return result;
   }
 
-  // Returns null unless the kernel may cache the attributes of `node` and the entries in it.
+  // Each returns null unless it may let the kernel cache the attributes of `node` and its entries.
   MetadataGrants* find_grants() const { return node.has_own_id() ? mount.grants : nullptr; }
+  WindowGrants* find_window_grants() const {
+    return node.has_own_id() && mount.window_grants ? &*mount.window_grants : nullptr;
+  }
 
   client::FileHandle& get_file_handle(const fuse_file_info& info) const {
     return *mount.files.get_object(info.fh).handle;
@@ -87,6 +90,7 @@ struct Request {
   bool waits_for_lock = false;
   bool checks_created_file = false;  // See follows_create.
   std::optional<BarrierChains::Link> previous_link;
+  const uint32_t* attribute_timeout = nullptr;  // See Reply.
   Notifier state_changed;
   ActiveRequest activity;
 };

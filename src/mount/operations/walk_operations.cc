@@ -1,5 +1,6 @@
 #include "mount/operations/walk_operations.h"
 
+#include "mount/operations/grant_operations.h"
 #include "mount/operations/replies.h"
 
 namespace quorumfs::mount {
@@ -58,8 +59,7 @@ Task<> prepare_directory_entry(Request& request, Node directory, std::string_vie
     co_return mount.moves.record_lookup_reply(request.upcall, directory.inode);
   }
   const MoveBarriers::Parents parents = mount.cached_directories.list_parents(directory.inode);
-  const bool had_timeout =
-      mount.grants != nullptr && mount.grants->prepare_move(directory.inode, parents);
+  const bool had_timeout = prepare_move(mount, directory.inode, parents);
   co_await mount.moves.prepare_move(request.upcall, directory.inode, parents, had_timeout);
 }
 
@@ -82,6 +82,8 @@ Task<Result<std::string>> answer_walk_request(Request& request) {
       co_return ErrorCode::interrupted;
     }
   }
+  if (WindowGrants* grants = request.find_window_grants())
+    co_await grants->pass_gate(request.node.inode);
   const std::optional<Attributes> attributes = directories.find_attributes(request.node.inode);
   if (!attributes) co_return ErrorCode::interrupted;
   if (opcode == FUSE_GETATTR) {

@@ -441,6 +441,7 @@ Task<> WorkingDirectories::run_mount_scans() {
 }
 
 Task<> WorkingDirectories::scan_processes() {
+  const Semaphore::Permit permit = co_await scan_mutex_.acquire();
   const MonotonicTime start_time = runtime_.get_time();
   std::vector<InodeId> new_directories;
   std::vector<uint64_t> inode_numbers = co_await walker_.start_process_scan();
@@ -477,6 +478,7 @@ Task<> WorkingDirectories::scan_processes() {
   if (!new_directories.empty()) std::ignore = co_await watcher_.add_directories(new_directories);
   for (auto& [inode, directory] : directories_) record_ancestors(inode, directory);
   if (grants_ != nullptr) grants_->record_scan(start_time);
+  if (!new_directories.empty()) scan_requested_.notify_all();
 }
 
 }  // namespace quorumfs::mount

@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "base/semaphore.h"
 #include "base/task_scope.h"
 #include "client/client.h"
 #include "client/session/directory_watcher.h"
@@ -72,6 +73,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
 
   // Reports that a process may have entered a directory unnoticed.
   void request_scan() override;
+  Task<> scan_processes() override;
 
   // Runs the `mutation` of a rename through this mount, which the kernel applies by itself.
   // A rename of a directory onto itself changes nothing, and arrives only if the kernel's two
@@ -132,7 +134,6 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   bool may_wait_for_caller(InodeId directory, bool is_walk_blocked) const;
   void record_obstruction(bool is_walk_blocked);
   Task<> run_scans();
-  Task<> scan_processes();
   Task<> run_mount_scans();
 
   Runtime& runtime_;
@@ -157,6 +158,7 @@ class WorkingDirectories final : public client::PositionCache, public DirectoryF
   MonotonicTime last_lookup_time_;
   uint64_t last_move_number_ = 0;
   bool is_scan_requested_ = false;
+  Semaphore scan_mutex_{1};  // A scan skips the directories that an earlier one is still adding.
   Notifier move_added_;
   Notifier move_finished_;
   Notifier scan_requested_;

@@ -21,9 +21,10 @@ constexpr int kFenceTimer = 5;
 constexpr int kStopEvent = 6;
 constexpr int kDeathEvent = 7;
 constexpr int kParent = 8;
-constexpr int kFirstFenceGroup = 9;
-constexpr int kSecondFenceGroup = 10;
-constexpr int kFirstUnusedDescriptor = 11;
+constexpr int kGrantTimer = 9;
+constexpr int kFirstFenceGroup = 10;
+constexpr int kSecondFenceGroup = 11;
+constexpr int kFirstUnusedDescriptor = 12;
 
 Result<FileDescriptor> check_descriptor(int descriptor, std::string_view function_name) {
   if (descriptor < 0) return make_system_error(errno, fmt::format("{} failed", function_name));
@@ -32,6 +33,11 @@ Result<FileDescriptor> check_descriptor(int descriptor, std::string_view functio
 
 Result<FileDescriptor> create_event() {
   return check_descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
+}
+
+Result<FileDescriptor> create_timer() {
+  return check_descriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK),
+                          "timerfd_create");
 }
 
 Result<FileDescriptor> open_process(pid_t pid) {
@@ -71,8 +77,8 @@ Result<MountResources> MountResources::create(std::span<const std::string> daemo
   MountResources resources;
   resources.memory =
       QFS_TRY(check_descriptor(memfd_create("quorumfs-mount", MFD_CLOEXEC), "memfd_create"));
-  resources.fence_timer = QFS_TRY(check_descriptor(
-      timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create"));
+  resources.fence_timer = QFS_TRY(create_timer());
+  resources.grant_timer = QFS_TRY(create_timer());
   resources.stop_event = QFS_TRY(create_event());
   resources.death_event = QFS_TRY(create_event());
   if (ftruncate(resources.memory.get(), sizeof(SharedState)) != 0) {
@@ -100,6 +106,7 @@ Result<MountResources> MountResources::inherit() {
   resources.device = adopt_descriptor(kDevice);
   resources.memory = adopt_descriptor(kMemory);
   resources.fence_timer = adopt_descriptor(kFenceTimer);
+  resources.grant_timer = adopt_descriptor(kGrantTimer);
   resources.stop_event = adopt_descriptor(kStopEvent);
   resources.death_event = adopt_descriptor(kDeathEvent);
   resources.parent = adopt_descriptor(kParent);
@@ -129,8 +136,9 @@ Result<FileDescriptor> MountResources::start_process(std::span<const std::string
   const FileDescriptor own_process = QFS_TRY(open_process(getpid()));
   std::vector<FileDescriptor> copies;  // Above the targets, so that no dup2 overwrites a source.
   int target = kDevice;
-  for (const FileDescriptor* source : {&device, &memory, &fence_timer, &stop_event, &death_event,
-                                       &own_process, &fence.groups[0], &fence.groups[1]}) {
+  for (const FileDescriptor* source :
+       {&device, &memory, &fence_timer, &stop_event, &death_event, &own_process, &grant_timer,
+        &fence.groups[0], &fence.groups[1]}) {
     if (!source->is_open()) break;
     copies.push_back(QFS_TRY(
         check_descriptor(fcntl(source->get(), F_DUPFD_CLOEXEC, kFirstUnusedDescriptor), "fcntl")));

@@ -39,6 +39,7 @@ struct MountResources {
   FileDescriptor device;
   FileDescriptor memory;
   FileDescriptor fence_timer;  // The supervisor raises the fence when this timerfd expires.
+  FileDescriptor grant_timer;  // Likewise for the attributes that a WindowGrants has granted.
   FileDescriptor stop_event;   // An eventfd that stays readable once either got SIGTERM or SIGINT.
   FileDescriptor death_event;  // An eventfd that is readable once the daemon answers no more.
   FileDescriptor parent;       // A pidfd of the process that started this one, if it is a peer.

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "io/posix_time.h"
 #include "mount/kernel/busy_threads.h"
+#include "mount/kernel/fuse_metadata_kernel.h"
 #include "mount/kernel/fuse_mount.h"
 #include "mount/supervisor/descriptor_events.h"
 #include "mount/supervisor/mount_resources.h"
@@ -50,7 +51,9 @@ class Supervisor {
 
   void run() {
     forward_termination_signals(resources_.stop_event.get());
-    resources_.fence.raise_fence();  // A predecessor may have consumed the timer's expiry.
+    // A predecessor may have consumed the expiry of either timer.
+    end_grants();
+    resources_.fence.raise_fence();
     resources_.state->is_supervised = true;
     FileDescriptor daemon = std::move(resources_.parent);
     RestartBackoff backoff;
@@ -79,15 +82,17 @@ class Supervisor {
   // Returns once the daemon has exited, and all that it had started is answered.
   void supervise_daemon(const FileDescriptor& daemon) {
     const int timer = resources_.fence_timer.get();
+    const int grant_timer = resources_.grant_timer.get();
     const int death_event = resources_.death_event.get();
     std::thread watcher([&] { report_death(daemon); });
     const Duration start_deadline = get_uptime() + kMaxStartTime;
     const std::atomic<bool>& is_restarting = resources_.state->is_restarting;
     while (!has_input(death_event)) {
-      wait_for_input({timer, death_event},
+      wait_for_input({timer, grant_timer, death_event},
                      is_restarting ? std::optional(kPollInterval) : std::nullopt);
       // It may be waiting for its own mount.
       if (is_restarting && get_uptime() > start_deadline) fail_all_requests();
+      if (consume_event(grant_timer)) end_grants();
       if (consume_event(timer)) resources_.fence.raise_fence();
     }
     // A thread that waits in the kernel for a caller's lock keeps the process from exiting, until
@@ -95,6 +100,7 @@ class Supervisor {
     Duration unblocked_time = get_uptime();
     for (bool has_exited = false; !has_exited;) {
       has_exited = has_input(daemon.get());
+      end_grants();
       resources_.fence.raise_fence();
       device_.fail_pending_changes(resources_.state->daemon_pid);
       if (!may_have_blocked_thread(daemon.get()) || has_input(daemon.get())) {
@@ -109,6 +115,14 @@ class Supervisor {
     watcher.join();
     consume_event(death_event);
     resources_.reset_daemon_mutex();
+  }
+
+  void end_grants() const {
+    const SharedState& state = *resources_.state;
+    end_window_grants(state.metadata_grants, [&](InodeId inode) {
+      invalidate_node(device_.get_descriptor(),
+                      inode == state.root.inode ? FUSE_ROOT_ID : to_underlying(inode));
+    });
   }
 
   // A pidfd reports only the exit of the last thread, but the mutex that of the main thread.

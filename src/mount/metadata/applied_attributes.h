@@ -37,4 +37,34 @@ class AppliedFact {
   int missing_reply_count_ = 2;
 };
 
+// What is known of the attributes of one kernel inode.
+struct AppliedAttributes {
+  void mark_applied() {
+    version.mark_applied();
+    permissions.mark_applied();
+  }
+
+  // The kernel may have any older attributes, or get them from a late reply.
+  void reset(CallerTable& callers) { record_change(callers, /*changes_permissions=*/true); }
+
+  void record_change(CallerTable& callers, bool changes_permissions,
+                     bool are_older_replies_discarded = false) {
+    version.record_change(callers, are_older_replies_discarded);
+    if (changes_permissions) permissions = version;
+  }
+
+  void record_invalidation(CallerTable& callers) {
+    version.record_invalidation(callers);
+    permissions.record_invalidation(callers);
+  }
+
+  void record_reply(CallerTable& callers, const CallerTable::Reply& reply) {
+    version.record_reply(callers, reply);
+    permissions.record_reply(callers, reply);
+  }
+
+  AppliedFact version;      // It has exactly the latest attributes.
+  AppliedFact permissions;  // It has their mode and owner.
+};
+
 }  // namespace quorumfs::mount

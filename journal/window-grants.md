@@ -1,0 +1,87 @@
+# Names and attributes in the kernel of a strict or writable mount
+
+## Problem
+
+The kernel cached nothing on these mounts, so each path component cost a LOOKUP, a GETATTR and, for a user who does not own it, a GETXATTR. Those were 94 to 99% of the requests of a
+compilation or a game's start. A [read-only lagging mount](metadata-grants.md) grants for a day and expires entries by notification, but that needs the directory's lock, whose holder may be the very change.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Timeouts that end with the window | Unsafe. A timeout starts when the caller applies the reply, which a held reply showed in a prototype |
+| Long timeouts, and preconditions with `ESTALE` | Rejected after probing 25 calls. The kernel decides `unlink` of an absent name, `rename` between links and others without any request |
+| The barriers of the read-only mount | They restart a lock's holder with `ESTALE`, which the kernel repeats only once. That failed before on [writable mounts](bugs/stale-path-change.md) |
+| Short entries, gated by their directory's attributes | Chosen. A prototype daemon sent 10.6 requests for each copied file with it, against 37.3 |
+| The same for the entries of files | Not built. It saves 2 more, but only if the first lookup is granted, and each `rm` would then wait for that entry to expire |
+| Short timeouts on read-only lagging mounts too | Rejected: a repeated `git status` sends 0.3 requests for each file there, and 2.9 here. The two share the proofs of applied replies and attributes |
+
+## The protocol
+
+Everything is granted for 20 ms, and only while a [window](claims-and-windows.md) shows that nobody has claimed it.
+
+| Case | Rule |
+| --- | --- |
+| A claim arrives | The attributes are invalidated, which takes no lock, and the claim is acknowledged at once. Later GETATTRs of the directory wait until its entries have expired |
+| A starved caller | Only a GETATTR grants attributes, since an invalidation voids its reply. An entry's 20 ms count from the proof that its caller has run |
+| The window lapses | The daemon revokes everything. If it cannot run, the supervisor invalidates the recorded attributes. If neither can, the timeouts end within the 150 ms for which writers still wait |
+| A dead daemon | The supervisor invalidates at once. The next daemon holds all GETATTRs until the old entries have expired |
+| An own change | It needs a claim like any other. A rename to another directory returns only after the old one's entries have expired, since the kernel keeps the timeout |
+| `rename` or `rmdir` of a cached name | No LOOKUP told the daemon which directory the kernel means, so it remembers the granted names, also for the next daemon. Otherwise `rename` reported success when another host had made the same rename first, and `rmdir` marked a moved directory as deleted |
+| [Barrier chains](call-barriers.md) | None continues at an inode with granted attributes, and the end of any grant ends all |
+| `chdir` sends no request | Grants are made in periods of up to 2 s, each followed by a scan of `/proc`. The claim for a move of such a directory or an ancestor ends the period, and is acknowledged after the scan |
+
+A period starts only after 64 GETATTRs of directories within 250 ms, so a slow client pays for no scan. Absent names are granted from the eighth miss in a directory, because the first ones often precede a create.
+
+The first design let the kernel cache what the mount had claimed itself. It needed suspended gates, outcomes of own changes and a proof for each of their replies. Counting own claims as foreign removed all that.
+The price is that a tree which the mount has just written is not cached.
+
+## A pause between the check and the reply
+
+If the daemon and the supervisor both stop after the daemon has chosen a granting reply, that reply starts its timeout long after the window.
+
+| Option | Result |
+| --- | --- |
+| Check again after the write | A `stat` can run in between |
+| A timer signal that clears the timeout | Misses a stop at the entry of the system call |
+| Linked io_uring requests, with an invalidation first | Not built. Containers often forbid io_uring |
+| Let the kernel clear the timeout | Chosen |
+
+The daemon polls the supervisor's timerfd with Linux AIO, and stores the timeout in the slot of the AIO ring that the completion will use. `writev` gathers `attr_valid_nsec` from there. The timer's interrupt
+writes the completion, and so a zero, although no process runs. With an ordinary variable instead, `test_reply_that_a_paused_daemon_has_chosen_gets_no_timeout` gets the old mode.
+
+## Planted bugs
+
+| Bug | Failing seeds of 24 | Directed test that fails |
+| --- | --- | --- |
+| A GETATTR does not wait for revoked entries | 24 | Simulated |
+| An entry's timeout counts from the reply | 24 | Simulated |
+| A claim does not invalidate the attributes | 24 | |
+| A claim keeps the absent names; the inode's own entry | 20; 19 | |
+| Attributes that change a field get a timeout | 20 | |
+| A new daemon ignores old entries | 18 | |
+| A lapse keeps the entries | 1 | |
+| The timer does not clear the timeout | 0 | Simulated and real |
+| The supervisor invalidates nothing | 0 | Simulated |
+| An own rename does not wait for the old directory | 0 | Simulated |
+| No scan; no record of granted names | | Real |
+
+The first directed tests caught too little, because their own earlier calls made the kernel discard the late reply.
+
+## Measurements
+
+`scripts/benchmark jobs --trees headers --files 2000 --reader-uid 1001`, with unprofiled builds on four cores of Linux 7.3, at load averages of 50 to 200. Only the counts are reliable.
+
+| Requests for each file | No caching | Directories and absent names | Also the attributes of files |
+| --- | --- | --- | --- |
+| `cp -r` out | 39.9 | 14.4 to 14.7 | 13.1 to 13.4 |
+| `git status` | 14.6 | 2.9 to 3.2 | The same |
+| The compilation | 1,214 | 145 to 151 | 139 to 146 |
+
+A file's attributes gained nothing at first, because each open invalidated them to update the kernel's size.
+
+## What remains
+
+- The search for a process that entered a cached directory races with the other host's rename once the writer stops waiting, after about 250 ms. `getcwd` is then old until the search has ended.
+- Two faults at once, such as a starved caller while the daemon and the supervisor are paused, can leave attributes valid for 20 ms too long.
+- The simulator translates requests by itself, so the chains and the records of granted names are tested only on real mounts.
