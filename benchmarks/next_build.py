@@ -100,7 +100,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--tool", choices=["mount", "cp", "sync"], default="mount")
     parser.add_argument("--write-kib", type=int, default=1024, help="of each write to the mount")
     parser.add_argument("--no-matching", action="store_true")
-    parser.add_argument("--no-reads", action="store_true", help="measures only the publishing")
+    parser.add_argument("--no-reads", action="store_true", help="only publishes, as 0.3.0 can")
     add_mount_options_argument(parser)
     return parser.parse_args()
 
@@ -163,15 +163,13 @@ def measure_generations(cluster: Cluster, arguments: argparse.Namespace) -> None
         wait_for_constant_usage(cluster)
         initial_sent_size = sum_metrics(cluster, "written_bytes_total")
         seconds = publish_archive(cluster, arguments, contents, root / str(generation))
-        usage = cluster.run_client_command("du", "--unique", "--json", f"/{generation}").stdout
-        sizes = {
-            "new": new_size or len(contents),
-            "stored": json.loads(usage)["directories"][0]["unique_bytes"],
-        }
+        sizes = {"new": new_size or len(contents)}
         sizes["sent"] = sum_metrics(cluster, "written_bytes_total") - initial_sent_size
         sizes["allowed"] = 2 * sizes["new"] + len(contents) // 50
         sizes["volume"] = get_used_size(cluster)
         if not arguments.no_reads:
+            usage = cluster.run_client_command("du", "--unique", "--json", f"/{generation}").stdout
+            sizes["stored"] = json.loads(usage)["directories"][0]["unique_bytes"]
             sizes["fetched"] = count_fetched_bytes(cluster, generation, contents, cache_option)
             if generation == arguments.generations:
                 sizes["cold_read"] = count_fetched_bytes(cluster, generation, contents)
