@@ -21,7 +21,6 @@ from pathlib import Path
 
 from harness import Cluster
 from harness.bench import add_mount_options_argument, create_argument_parser, open_temporary_cluster
-from mount_support import sum_metrics
 
 KIB = 1024
 MIB = 1024 * KIB
@@ -105,6 +104,10 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def sum_metric(cluster: Cluster, name: str) -> int:
+    return int(sum(node.metrics.get(name, 0) for node in cluster.get_statuses().values()))
+
+
 def get_used_size(cluster: Cluster) -> int:
     usage = json.loads(cluster.run_client_command("status", "--json").stdout)["usage"]
     return int(usage["live_bytes"] + usage["reclaimable_bytes"])
@@ -139,12 +142,12 @@ def publish_archive(
 
 def count_fetched_bytes(cluster: Cluster, generation: int, contents: bytes, *options: str) -> int:
     """Reads and checks a generation through a new mount."""
-    initial_size = sum_metrics(cluster, "chunk_read_bytes_total")
+    initial_size = sum_metric(cluster, "chunk_read_bytes_total")
     mount = cluster.mount_node(None, *options)
     with (mount.path / str(generation) / "archive").open("rb") as archive:
         assert hashlib.file_digest(archive, "sha1").digest() == hashlib.sha1(contents).digest()
     mount.unmount()
-    return sum_metrics(cluster, "chunk_read_bytes_total") - initial_size
+    return sum_metric(cluster, "chunk_read_bytes_total") - initial_size
 
 
 def measure_generations(cluster: Cluster, arguments: argparse.Namespace) -> None:
@@ -161,10 +164,10 @@ def measure_generations(cluster: Cluster, arguments: argparse.Namespace) -> None
         if generation >= 2:
             cluster.run_client_command("rm", "--recursive", f"/{generation - 2}")
         wait_for_constant_usage(cluster)
-        initial_sent_size = sum_metrics(cluster, "written_bytes_total")
+        initial_sent_size = sum_metric(cluster, "written_bytes_total")
         seconds = publish_archive(cluster, arguments, contents, root / str(generation))
         sizes = {"new": new_size or len(contents)}
-        sizes["sent"] = sum_metrics(cluster, "written_bytes_total") - initial_sent_size
+        sizes["sent"] = sum_metric(cluster, "written_bytes_total") - initial_sent_size
         sizes["allowed"] = 2 * sizes["new"] + len(contents) // 50
         sizes["volume"] = get_used_size(cluster)
         if not arguments.no_reads:
