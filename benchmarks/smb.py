@@ -65,15 +65,21 @@ class Job:
 
 
 def make_save_job(size: int, write_size: int) -> Job:
-    data = os.urandom(size)
+    contents = [os.urandom(size)]
+
+    def check_file(path: Path) -> bool:
+        is_equal = path.read_bytes() == contents[0]
+        contents[0] = os.urandom(size)  # The cluster would store repeated bytes as references.
+        return is_equal
 
     def save_file(target: Target, name: str) -> Check:
+        data = contents[0]
         connection = SmbConnection("127.0.0.1", "guest", "", share=target.share)
         handle = connection.open_exclusively(name)
         for offset in range(0, size, write_size):
             connection.write_data(handle, data[offset : offset + write_size], offset)
         connection.close_file(handle)
-        return lambda: (target.path / name).read_bytes() == data
+        return lambda: check_file(target.path / name)
 
     name = f"save {size // MIB} MiB in writes of {write_size // KIB} KiB"
     return Job(name, FILE_COMMIT_COUNT + size // write_size, save_file)
@@ -157,7 +163,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--setting", action="append", default=[], help="a line for both shares")
     add_mount_options_argument(parser)
-    parser.set_defaults(mount_options=["--local-lock-tests"])
+    parser.set_defaults(mount_options=["--exact-names", "--local-lock-tests"])
     return parser.parse_args()
 
 

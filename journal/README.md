@@ -46,6 +46,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Versions, and what an older build does with newer data](format-versions.md)
 - [Resync from several sources](resync.md)
 - [Foreground latency while a master returns](resync-latency.md)
+- [Case-insensitive directories](case-insensitive-directories.md)
 
 ## File data
 

@@ -39,6 +39,7 @@ std::vector<std::string> split_options(std::string_view list) {
 // Returns false if `option` is unknown.
 bool apply_option(MountArguments& arguments, const std::string& option) {
   const std::pair<std::string_view, bool&> switches[] = {
+      {"exact_names", arguments.mount.has_exact_names},
       {"fail_stop", arguments.is_fail_stop},
       {"hard", arguments.mount.is_hard},
       {"local_lock_tests", arguments.tests_locks_locally},
@@ -93,6 +94,7 @@ std::vector<std::string> make_restart_command(const MountArguments& arguments) {
     if (!value.empty()) command.push_back(prefix + value);
   }
   const std::pair<const char*, bool> switches[] = {
+      {"--exact-names", options.has_exact_names},
       {"--fail-stop", arguments.is_fail_stop},
       {"--foreground", options.logs_to_stderr},
       {"--hard", options.is_hard},

@@ -30,7 +30,11 @@ InodeHolder::Hold InodeHolder::hold_version(const Attributes& attributes, bool i
 std::optional<InodeId> InodeHolder::find_child(const Attributes& directory,
                                                std::string_view name) const {
   const DirectoryNames* names = view_.get_cache().find_directory_names(directory);
-  return names != nullptr ? names->find_child(name) : std::nullopt;
+  if (names == nullptr) return std::nullopt;
+  const NameKey key(name, directory.is_case_insensitive());
+  const DirectoryNames::Child* child = names->find_entry(key);
+  if (child == nullptr) return names->find_child(key);
+  return child->name == name ? std::optional(child->inode) : std::nullopt;
 }
 
 bool InodeHolder::is_root_allowed() const { return view_.get_cache().is_root_allowed(); }

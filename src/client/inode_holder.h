@@ -22,7 +22,7 @@ class InodeHolder {
   Hold hold_version(const Attributes& attributes, bool is_first);
 
   // Returns the inode that has `name` in that version of `directory`, zero if there is none, and
-  // nullopt if that is not cached.
+  // nullopt if that is not cached or `name` is stored in another spelling.
   std::optional<InodeId> find_child(const Attributes& directory, std::string_view name) const;
 
   // False if the cluster treats this client's root as nobody, or has not said yet.

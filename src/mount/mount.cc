@@ -149,6 +149,7 @@ Task<Status> run_daemon(EventLoop& loop, client::Client& client, const MountOpti
                    LinkRemovals(loop, kernel),
                    options.buffers_writes};
   state.is_hard = options.is_hard;
+  state.has_exact_names = options.has_exact_names;
   state.staging = dynamic_cast<client::StagingClient*>(&client);
   state.saved_listings = &resources.state->listings;
   // Its proofs need the state and the stack of each caller, and a claim before each change.

@@ -30,6 +30,9 @@ struct MountOptions {
   // those changes are then durable and visible elsewhere only after a barrier. Turn it on for
   // machines that publish builds by rename. See journal/writeback-metadata.md.
   bool stages_changes = false;
+  // Looks up only the stored spelling in a case-insensitive directory. Samba ignores letter case by
+  // itself, and refuses to change a spelling if the new one already resolves.
+  bool has_exact_names = false;
   // Admits a strict mount without the fence, and callers that /proc does not show. P3 and P4 do not
   // hold for them.
   bool allows_weak_coherence = false;

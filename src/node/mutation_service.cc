@@ -170,6 +170,12 @@ Task<Result<MutationResult>> MutationService::admit_request(const PeerIdentity& 
     co_return make_error(ErrorCode::not_supported,
                          "exclusive leases need `quorumfs upgrade finalize`");
   }
+  const bool has_case_folding = volume_.semantics_version >= kCaseFoldingSemanticsVersion;
+  if (!has_case_folding && sets_case_folding(request.operation)) {
+    co_return make_error(ErrorCode::not_supported,
+                         "case-insensitive directories need `quorumfs upgrade finalize`");
+  }
+  request.caller.is_old_release = has_case_folding && peer.wire_version < kCaseFoldingWireVersion;
   if (!is_urgent(request.operation)) QFS_CO_TRY(admission_.check_capacity(peer, data_size));
   limit_callers(peer, request);
 

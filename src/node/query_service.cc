@@ -133,6 +133,7 @@ Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& pee
     apply_credential(peer, request.caller);
     request.claim.owner = fs::compute_owner(peer);
   }
+  request.caller.is_old_release |= peer.wire_version < kCaseFoldingWireVersion;
   QFS_CO_TRY(authorize_query(peer, request));
   if (kind == QueryKind::strict) QFS_CO_TRY(co_await pass_barrier_());
   QFS_CO_TRY(co_await wait_until_readable_(request));

@@ -29,6 +29,7 @@ RecordSpan find_inode_records(const btree::ChangeSet& change_set, InodeId inode)
 
 // It disregards what an ACL grants.
 bool may_list(const Attributes& directory, const PeerIdentity& peer) {
+  if (directory.is_case_insensitive() && peer.wire_version < kCaseFoldingWireVersion) return false;
   return peer.allows_root ||
          (get_squashed_access(directory.get_permissions(), {}, peer.confinement) & R_OK) != 0;
 }

@@ -94,7 +94,38 @@ char16_t take_code_point(std::string_view& text) {
   return code_point;
 }
 
+size_t get_encoded_size(char16_t code_point) {
+  return code_point < 0x80 ? 1 : code_point < 0x800 ? 2 : 3;
+}
+
+void append_code_point(std::string& text, char16_t code_point) {
+  constexpr uint8_t kLeadBits[] = {0x00, 0xc0, 0xe0};
+  const size_t trailing_size = get_encoded_size(code_point) - 1;
+  text += static_cast<char>(kLeadBits[trailing_size] | code_point >> 6 * trailing_size);
+  for (size_t index = trailing_size; index-- > 0;) {
+    text += static_cast<char>(0x80 | (code_point >> 6 * index & 0x3f));
+  }
+}
+
 }  // namespace
+
+// Bytes that are not valid UTF-8 stay as they are, overlong forms included.
+std::string NameKey::convert_to_uppercase(std::string_view name) {
+  std::string text;
+  text.reserve(name.size());
+  while (!name.empty()) {
+    const std::string_view remainder = name;
+    const char16_t letter = take_code_point(name);
+    const char16_t uppercase = to_uppercase(letter);
+    const size_t size = remainder.size() - name.size();
+    if (uppercase != letter && size == get_encoded_size(letter)) {
+      append_code_point(text, uppercase);
+    } else {
+      text.append(remainder.substr(0, size));
+    }
+  }
+  return text;
+}
 
 FoldedName fold_case(std::string_view name) {
   FoldedName folded(name.size());

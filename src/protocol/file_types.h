@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <sys/stat.h>
 
 #include <compare>
 #include <optional>
@@ -78,6 +79,9 @@ struct Caller {
   // It counts as having all of those that its credential may assert.
   bool is_checked_by_host = false;
   std::optional<Confinement> confinement;  // Set by servers to that of the credential.
+  // Set by servers for a peer of 0.3.0 or earlier. It gets no field that it cannot decode, and no
+  // access to a case-insensitive directory, which its caches would misread.
+  bool is_old_release = false;
 
   // True if the credential may not read every file.
   bool is_restricted() const { return is_squashed || confinement.has_value(); }
@@ -89,9 +93,18 @@ struct Permissions {
   uint32_t uid = 0;
   uint32_t gid = 0;
   bool has_acl = false;  // If set, the group's bits of `mode` are the mask of an access ACL.
+  bool is_case_insensitive = false;
 
   bool operator==(const Permissions&) const = default;
 };
+
+// A directory keeps this flag in its `device`. A client of 0.3.0 could not decode a further field,
+// and so could not even list the parent.
+constexpr uint64_t kCaseInsensitiveFlag = 1;
+
+constexpr bool has_case_insensitive_flag(uint32_t mode, uint64_t device) {
+  return S_ISDIR(mode) && (device & kCaseInsensitiveFlag) != 0;
+}
 
 // Names a file by a slash-separated `path` below `base`; an empty path names `base` itself.
 // Resolution checks search permission and does not follow symbolic links. It fails with
@@ -121,7 +134,10 @@ struct Attributes {
   uint32_t move_count = 0;   // The renames of a directory, from semantics version 2 on.
   bool was_renamed = false;  // Only of a regular file. See LeaseScope::renamed_files.
 
-  Permissions get_permissions() const { return {mode, uid, gid, has_access_acl}; }
+  bool is_case_insensitive() const { return has_case_insensitive_flag(mode, device); }
+  Permissions get_permissions() const {
+    return {mode, uid, gid, has_access_acl, is_case_insensitive()};
+  }
   bool operator==(const Attributes&) const = default;
 };
 

@@ -1,6 +1,7 @@
 // A directory is a hash table in the order of its offsets. A name hash has 36 bits from the
 // case-folded name, so that all spellings are adjacent, then 24 from the exact name, so that they
-// do not collide. An entry's offset is its hash and its slot among the names with that hash.
+// do not collide. An entry's offset is its hash and its slot among the names with that hash. Pass
+// the text of a NameKey, so that all spellings share a bucket in a case-insensitive directory.
 #pragma once
 
 #include <cstdint>

@@ -35,6 +35,7 @@ struct Create {
   // The number of a new regular file, if the session has reserved and not used it. Otherwise the
   // file gets another.
   InodeId reserved_inode{};
+  bool is_case_insensitive = false;  // Only for a directory, which otherwise inherits that.
 };
 
 struct Link {
@@ -58,6 +59,7 @@ struct RemoveDirectory {
 
 enum class RenameMode : uint8_t { replace, no_replace, exchange };
 
+// Between two spellings of one name in a case-insensitive directory, it stores the second.
 struct Rename {
   Location source;
   Location destination;
@@ -69,6 +71,8 @@ struct CurrentTime {};
 using TimeUpdate = std::variant<CurrentTime, WallTime>;
 
 struct SetAttributes {
+  static constexpr size_t kMinFieldCount = 8;
+
   Location location;
   std::optional<uint32_t> mode;
   std::optional<uint32_t> uid;
@@ -79,6 +83,8 @@ struct SetAttributes {
   // Here and below: the caller's access was checked when it opened the file, so the server checks
   // only that the credential could have opened it. See fs::check_open_access.
   bool is_open = false;
+  // Only the owner may change it, and only in an empty directory other than the root.
+  std::optional<bool> is_case_insensitive;
 };
 
 // Writes the request's data.
@@ -349,6 +355,14 @@ using Operation =
 inline bool uses_exclusive_lease(const Operation& operation) {
   return std::holds_alternative<operation::AcquireSubtree>(operation) ||
          std::holds_alternative<operation::Batch>(operation);
+}
+
+// Returns true if `operation` has a field that 0.3.0 cannot decode.
+inline bool sets_case_folding(const Operation& operation) {
+  const auto* create = std::get_if<operation::Create>(&operation);
+  const auto* update = std::get_if<operation::SetAttributes>(&operation);
+  return (create != nullptr && create->is_case_insensitive) ||
+         (update != nullptr && update->is_case_insensitive.has_value());
 }
 
 constexpr uint64_t kReservedInodeCount = 64;

@@ -166,7 +166,8 @@ Result<QueryAnswer> ScriptedCluster::answer_query(const Query& query) {
     for (const std::string& name : listed_names) {
       const Attributes file = QFS_TRY(resolve_location({.path = name}));
       inodes[0].entries->entries.push_back(
-          {name, DirectoryNames::get_first_offset(name), file.inode, file.mode & S_IFMT});
+          {name, DirectoryNames::get_first_offset({name, /*is_case_insensitive=*/false}),
+           file.inode, file.mode & S_IFMT});
       inodes.push_back({file});
     }
     std::ranges::sort(inodes[0].entries->entries, {}, &DirectoryEntry::offset);

@@ -24,8 +24,10 @@ ClusterShape draw_shape(Random& random) {
 
 class RandomRun {
  public:
-  explicit RandomRun(uint64_t seed)
-      : simulation_(seed), cluster_(simulation_, draw_shape(simulation_.get_random())) {
+  RandomRun(uint64_t seed, std::vector<std::unique_ptr<Workload>> workloads)
+      : simulation_(seed),
+        cluster_(simulation_, draw_shape(simulation_.get_random())),
+        workloads_(std::move(workloads)) {
     if (simulation_.get_random().draw_bool(0.3)) simulation_.set_network_latency({200us, 4ms});
   }
 
@@ -167,13 +169,7 @@ class RandomRun {
   ViolationLog violations_;
   std::vector<std::unique_ptr<client::Client>> clients_;
   std::deque<Actor> actors_;
-  const std::array<std::unique_ptr<Workload>, 16> workloads_{
-      create_append_workload(),       create_namespace_workload(), create_file_workload(),
-      create_overwrite_workload(),    create_lease_workload(),     create_open_file_workload(),
-      create_lock_workload(),         create_user_workload(),      create_view_workload(),
-      create_walk_workload(),         create_removal_workload(),   create_path_workload(),
-      create_renamed_file_workload(), create_window_workload(),    create_matching_workload(),
-      create_granted_path_workload()};
+  const std::vector<std::unique_ptr<Workload>> workloads_;
   std::vector<client::ClientOptions> client_options_;  // By actor index.
   std::vector<Actor*> running_actors_;
   std::vector<SimulatedMachine*> client_machines_;  // Of running_actors_.
@@ -188,7 +184,22 @@ RunResult run_random_simulation(uint64_t seed) {
   if (seed % kFullDiskSeedInterval == 0) return run_full_disk_simulation(seed);
   if (seed % kMatchingSeedInterval == 2) return run_matching_simulation(seed);
   if (seed % kFullDiskSeedInterval == kStagingSeedOffset) return run_staging_simulation(seed);
-  return RandomRun(seed).run_to_completion();
+  std::array workloads{
+      create_append_workload(),       create_namespace_workload(), create_file_workload(),
+      create_overwrite_workload(),    create_lease_workload(),     create_open_file_workload(),
+      create_lock_workload(),         create_user_workload(),      create_view_workload(),
+      create_walk_workload(),         create_removal_workload(),   create_path_workload(),
+      create_renamed_file_workload(), create_window_workload(),    create_matching_workload(),
+      create_granted_path_workload()};
+  return RandomRun(seed,
+                   {std::move_iterator(workloads.begin()), std::move_iterator(workloads.end())})
+      .run_to_completion();
+}
+
+RunResult run_case_folding_simulation(uint64_t seed) {
+  std::vector<std::unique_ptr<Workload>> workloads;
+  workloads.push_back(create_case_folding_workload());
+  return RandomRun(seed, std::move(workloads)).run_to_completion();
 }
 
 }  // namespace quorumfs

@@ -16,4 +16,7 @@ struct RunResult {
 // every client makes progress and every node serves the same, intact tree.
 RunResult run_random_simulation(uint64_t seed);
 
+// The same with only the workload of case-insensitive directories.
+RunResult run_case_folding_simulation(uint64_t seed);
+
 }  // namespace quorumfs

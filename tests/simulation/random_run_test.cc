@@ -17,6 +17,16 @@ TEST_P(RandomFaults, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::ValuesIn(list_seeds(0, 96)));
 
+class CaseFoldingFaults : public RandomFaults {};
+
+TEST_P(CaseFoldingFaults, KeepOneEntryForAllSpellings) {
+  const RunResult result = run_case_folding_simulation(GetParam());
+  EXPECT_THAT(result.violations, testing::IsEmpty());
+  EXPECT_GT(result.step_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CaseFoldingFaults, testing::ValuesIn(list_seeds(0, 8)));
+
 TEST(RandomRun, ReplaysExactly) {
   const uint64_t trace_hash = run_random_simulation(7).trace_hash;
   EXPECT_NE(run_random_simulation(8).trace_hash, trace_hash);

@@ -57,6 +57,8 @@ class Workload {
 std::unique_ptr<Workload> create_append_workload();
 // Racing creates, crossing directory renames and leased lookups: P2.
 std::unique_ptr<Workload> create_namespace_workload();
+// The names of case-insensitive directories, in random spellings: P2, P3 and P4.
+std::unique_ptr<Workload> create_case_folding_workload();
 // Files of all sizes that are replaced and deleted: the chunk path, reclamation and the diff.
 std::unique_ptr<Workload> create_file_workload();
 // Files that are punched and partly overwritten: compaction.

@@ -155,6 +155,25 @@ def test_names_match_in_another_letter_case(share: Share, name: str) -> None:
     assert share.read_file(f"textures/{name.lower()}") == b"new"
 
 
+def test_case_insensitive_directory_keeps_one_spelling(
+    cluster: Cluster, scratch_directory: Path, reserved_port: int
+) -> None:
+    cluster.run_client_command("mkdir", "--case-insensitive", "/game")
+    directory = cluster.mount_node("master-2").path / "game"
+    directory.chmod(0o777)
+    mount = cluster.mount_node("master-1", "--hard", "--exact-names", "--subdirectory=/game")
+    with serve_share(mount, scratch_directory / "samba", reserved_port) as share:
+        share.run_client("mkdir Textures")
+        share.write_file("TEXTURES/Rock.png", b"from Windows")
+        (directory / "textures/rock.png").write_bytes(b"from Linux")
+        assert share.read_file("Textures/ROCK.PNG") == b"from Linux"
+        share.run_client("rename textures/Rock.png textures/ROCK.png")
+        share.run_client("rename Textures textures")
+        assert list(directory.glob("*/*")) == [directory / "textures/ROCK.png"]
+        share.run_client("del TEXTURES/rock.png; rmdir Textures")
+        assert not os.listdir(directory)
+
+
 def test_snapshots_are_previous_versions(cluster: Cluster, share: Share) -> None:
     names = ["before the demo", "alpha"]
     share.run_client("mkdir Maps")

@@ -185,7 +185,10 @@ Task<Status> apply_stream(client::Client& client, const ReceiveLock& lock, Backu
   RecordApplier applier(client, lock, attempt);
   QFS_CO_TRY(co_await applier.create_staging_directory());
   QFS_CO_TRY(co_await apply_phase(runtime, applier, stream, attempt.is_linked));  // Removals.
-  if (attempt.staged_txid == 0) QFS_CO_TRY(co_await record_progress(lock, attempt, kStagedSuffix));
+  if (attempt.staged_txid == 0) {
+    QFS_CO_TRY(co_await applier.change_case_foldings());
+    QFS_CO_TRY(co_await record_progress(lock, attempt, kStagedSuffix));
+  }
   QFS_CO_TRY(co_await apply_phase(runtime, applier, stream, attempt.is_linked));  // Files.
   if (!attempt.is_linked) QFS_CO_TRY(co_await record_progress(lock, attempt, kLinkedSuffix));
   QFS_CO_TRY(co_await applier.remove_staging_directory());

@@ -110,7 +110,8 @@ class BackupSender {
     const bool is_directory = S_ISDIR(change.attributes.mode);
     const bool is_removed = change.kind == ChangeKind::removed;
     if (is_directory && !is_removed) {
-      queue_record(backup::DeclareDirectory{change.attributes.inode, change.base_path});
+      queue_record(backup::DeclareDirectory{change.attributes.inode, change.base_path,
+                                            change.attributes.is_case_insensitive()});
     }
     if (is_removed && !is_directory) {
       queue_record(backup::RemoveLink{change.base_path});

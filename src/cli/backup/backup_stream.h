@@ -42,8 +42,11 @@ struct Trailer {
 
 // Lets later records refer to a directory. It is new if `base_path` is empty.
 struct DeclareDirectory {
+  static constexpr size_t kMinFieldCount = 2;
+
   InodeId inode{};
   std::string base_path;
+  bool is_case_insensitive = false;  // If the base differs, this phase removes all its entries.
 };
 
 struct RemoveLink {

@@ -57,6 +57,12 @@ RecordApplier::RecordApplier(client::Client& client, const ReceiveLock& lock, Op
       directories_{{kRootInode, options_.root}} {}
 
 Task<Status> RecordApplier::create_staging_directory() {
+  // The sender's root is case-sensitive, and new directories must not inherit anything else.
+  const Location root{options_.root};
+  if (QFS_CO_TRY(co_await client_.query({}, query::GetAttributes{root})).is_case_insensitive()) {
+    QFS_CO_TRY(co_await run_mutation(
+        operation::SetAttributes{.location = root, .is_case_insensitive = false}));
+  }
   staging_directory_ =
       QFS_CO_TRY(co_await create_file({staging_location_, S_IFDIR | kInitialMode})).inode;
   co_return {};
@@ -74,6 +80,13 @@ Task<Status> RecordApplier::remove_staging_directory() {
     QFS_CO_TRY(co_await run_concurrently(std::move(removals)));
   }
   co_return co_await run_mutation(operation::RemoveDirectory{staging_location_});
+}
+
+Task<Status> RecordApplier::change_case_foldings() {
+  for (const operation::SetAttributes& change : std::exchange(case_folding_changes_, {})) {
+    QFS_CO_TRY(co_await run_mutation(change));
+  }
+  co_return {};
 }
 
 Task<Status> RecordApplier::declare_base_directory(
@@ -101,10 +114,18 @@ Task<Status> RecordApplier::apply_record(const backup::Record& record, Selection
 Task<Status> RecordApplier::run_record(const backup::DeclareDirectory& declaration) {
   InodeId inode{};
   if (!declaration.base_path.empty()) {
-    inode = QFS_CO_TRY(co_await find_base_inode(declaration.base_path));
+    const Attributes base = QFS_CO_TRY(co_await find_base_file(declaration.base_path));
+    inode = base.inode;
+    if (base.is_case_insensitive() != declaration.is_case_insensitive) {
+      case_folding_changes_.push_back(
+          {.location = {inode}, .is_case_insensitive = declaration.is_case_insensitive});
+    }
   } else if (const Location location = locate_staged_directory(declaration.inode);
              options_.staged_txid == 0) {
-    inode = QFS_CO_TRY(co_await create_file({location, S_IFDIR | kInitialMode})).inode;
+    const operation::Create create{.location = location,
+                                   .mode = S_IFDIR | kInitialMode,
+                                   .is_case_insensitive = declaration.is_case_insensitive};
+    inode = QFS_CO_TRY(co_await create_file(create)).inode;
   } else {
     const query::GetAttributes lookup{client::join_location(staging_location_, location.path)};
     inode = QFS_CO_TRY(co_await client_.query({}, lookup, options_.staged_txid)).inode;
@@ -250,8 +271,12 @@ Task<Result<Location>> RecordApplier::locate_source(const backup::CloneSource& s
   co_return Location{QFS_CO_TRY(co_await find_base_inode(source.base_path))};
 }
 
-// A path can exceed kMaxPathSize, so it may take several queries.
 Task<Result<InodeId>> RecordApplier::find_base_inode(std::string_view base_path) {
+  co_return QFS_CO_TRY(co_await find_base_file(base_path)).inode;
+}
+
+// A path can exceed kMaxPathSize, so it may take several queries.
+Task<Result<Attributes>> RecordApplier::find_base_file(std::string_view base_path) {
   query::GetAttributes lookup{{options_.root}};
   if (const auto link = parse_abbreviated_path(base_path)) {
     lookup.location.base = QFS_CO_TRY(find_declared_directory(base_directories_, link->base));
@@ -268,7 +293,7 @@ Task<Result<InodeId>> RecordApplier::find_base_inode(std::string_view base_path)
     }
     lookup.location = client::join_location(std::move(lookup.location), name);
   }
-  co_return QFS_CO_TRY(co_await client_.query({}, lookup, options_.base_txid)).inode;
+  co_return co_await client_.query({}, lookup, options_.base_txid);
 }
 
 Location RecordApplier::locate_staged_link(std::string_view base_path) const {

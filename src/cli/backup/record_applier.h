@@ -51,6 +51,9 @@ class RecordApplier {
   Task<Status> create_staging_directory();
   Task<Status> remove_staging_directory();
 
+  // Must end the phase of removals. Gives the declared directories the sender's case folding.
+  Task<Status> change_case_foldings();
+
   // A record may be untrusted: it cannot affect a file outside the root.
   Task<Status> declare_base_directory(const backup::DeclareBaseDirectory& declaration);
   Task<Status> apply_record(const backup::Record& record, Selection& selection);
@@ -71,6 +74,7 @@ class RecordApplier {
   Result<Location> locate_link(InodeId sender_directory, const std::string& name) const;
   Task<Result<Location>> locate_base_link(std::string_view base_path);
   Task<Result<Location>> locate_source(const backup::CloneSource& source);
+  Task<Result<Attributes>> find_base_file(std::string_view base_path);
   Task<Result<InodeId>> find_base_inode(std::string_view base_path);
   Location locate_staged_link(std::string_view base_path) const;
   Location locate_staged_directory(InodeId sender_inode) const;
@@ -86,6 +90,7 @@ class RecordApplier {
   const Options options_;
   const Location staging_location_;
   InodeId staging_directory_{};
+  std::vector<operation::SetAttributes> case_folding_changes_;
   absl::flat_hash_map<InodeId, InodeId> directories_;                      // By the sender's inode.
   absl::flat_hash_map<InodeId, InodeId> base_directories_ = directories_;  // Likewise.
 };

@@ -24,6 +24,7 @@ struct CreateOptions {
   std::string config_path;
   std::vector<std::string> paths;
   bool creates_parents = false;
+  bool is_case_insensitive = false;
 };
 
 std::string_view get_type_name(uint32_t file_type) {
@@ -58,6 +59,7 @@ Json convert_entry(const DirectoryEntry& entry, const std::string& target) {
                  {"gid", file.gid},
                  {"size", file.size},
                  {"modify_time", format_time(file.modify_time)}});
+  if (S_ISDIR(file.mode)) object["is_case_insensitive"] = file.is_case_insensitive();
   if (!target.empty()) object["target"] = escape_bytes(target);
   return object;
 }
@@ -136,14 +138,17 @@ Task<Status> create_directory(client::Client& client, const CreateOptions& optio
   Status status = ErrorCode::already_exists;
   if (!resolved.attributes) {
     QFS_CO_TRY(resolved.check_writable());
-    status = co_await client::discard_result(
-        client.mutate(caller, operation::Create{.location = resolved.location,
-                                                .mode = S_IFDIR | ACCESSPERMS,
-                                                .umask = client::get_process_umask()}));
+    status = co_await client::discard_result(client.mutate(
+        caller, operation::Create{.location = resolved.location,
+                                  .mode = S_IFDIR | ACCESSPERMS,
+                                  .umask = client::get_process_umask(),
+                                  .is_case_insensitive = options.is_case_insensitive}));
   }
   if (!options.creates_parents || !status.has_error(ErrorCode::already_exists)) co_return status;
   const client::ResolvedPath target = QFS_CO_TRY(co_await resolve(client::FinalLink::follow));
-  co_return target.attributes&& S_ISDIR(target.attributes->mode) ? Status() : status;
+  if (!target.attributes || !S_ISDIR(target.attributes->mode)) co_return status;
+  if (!options.is_case_insensitive || target.attributes->is_case_insensitive()) co_return {};
+  co_return make_error(ErrorCode::already_exists, "the directory exists, and is case-sensitive");
 }
 
 Task<Status> create_path(client::Client& client, const CreateOptions& options,
@@ -182,6 +187,9 @@ void add_directory_commands(CLI::App& program) {
   create.parser.add_option("PATH", create.options.paths, "A path in the cluster")->required();
   create.parser.add_flag("-p,--parents", create.options.creates_parents,
                          "Create missing parents, and accept an existing directory");
+  create.parser.add_flag(
+      "--case-insensitive", create.options.is_case_insensitive,
+      "Ignore the letter case of the names in it, and in its new subdirectories");
 }
 
 }  // namespace quorumfs::cli

@@ -140,6 +140,8 @@ void add_mount_command(CLI::App& program) {
   parser.add_flag("--offline", arguments.is_offline,
                   "Read the last committed state of --node, with no quorum");
   parser.add_flag("--hard", options.is_hard, "Let calls wait for a quorum instead of failing");
+  parser.add_flag("--exact-names", options.has_exact_names,
+                  "Find only the stored spellings in case-insensitive directories, as Samba needs");
   parser.add_flag("--fail-stop", arguments.is_fail_stop,
                   "Refuse all changes once this host was cut off or paused for 15 s");
   parser.add_flag("--local-lock-tests", arguments.tests_locks_locally,

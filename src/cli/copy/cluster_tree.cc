@@ -7,6 +7,7 @@
 #include "client/data/attached_data.h"
 #include "client/path_access.h"
 #include "client/path_resolver.h"
+#include "protocol/plain_name.h"
 
 namespace quorumfs::cli {
 namespace {
@@ -63,7 +64,12 @@ class ClusterTree final : public FileTree {
   Task<Result<TreeFile>> find_child(const TreeFile& directory, const std::string& name) override {
     const Attributes attributes = QFS_CO_TRY(
         co_await run_query(directory, query::GetAttributes{locate_file(directory, name)}));
-    co_return make_child(directory, name, attributes);
+    if (!directory.attributes.is_case_insensitive() || !is_plain_name(name)) {
+      co_return make_child(directory, name, attributes);
+    }
+    const std::string stored_name = QFS_CO_TRY(
+        co_await run_query(directory, query::FindRealName{locate_file(directory), name}));
+    co_return make_child(directory, stored_name, attributes);
   }
 
   Task<Result<std::vector<TreeFile>>> read_directory(const TreeFile& directory,

@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "cli/copy/dry_run_tree.h"
 #include "cli/copy/metadata_copier.h"
+#include "client/path_access.h"
 
 namespace quorumfs::cli {
 
@@ -41,6 +42,17 @@ Task<Status> CopyContext::copy_and_report_metadata(const TreeFile& original, con
       QFS_CO_TRY(co_await copy_metadata(destination, copy, original.attributes, std::move(xattrs)));
   record_losses(original, losses.descriptions);
   if (losses.has_other_owner) ++totals.other_owner_count;
+  co_return {};
+}
+
+Task<Status> CopyContext::set_case_folding(TreeFile& directory, bool is_case_insensitive) const {
+  Attributes& attributes = directory.attributes;
+  if (!directory.is_in_volume || attributes.is_case_insensitive() == is_case_insensitive)
+    co_return {};
+  const operation::SetAttributes update{.location = {attributes.inode},
+                                        .is_case_insensitive = is_case_insensitive};
+  QFS_CO_TRY(co_await client.mutate(client::get_process_caller(), update));
+  attributes.device ^= kCaseInsensitiveFlag;
   co_return {};
 }
 

@@ -53,6 +53,9 @@ struct CopyContext {
   Task<Status> copy_and_report_metadata(const TreeFile& original, const TreeFile& copy,
                                         std::vector<Xattr> xattrs);
 
+  // For an empty directory of the destination. It does nothing outside the cluster's volume.
+  Task<Status> set_case_folding(TreeFile& directory, bool is_case_insensitive) const;
+
   // Fails if a directory of the source has changed since its parent was listed. One that is being
   // deleted, or whose filesystem was unmounted, would look empty.
   Task<Status> check_source_unchanged(const TreeFile& directory) const;

@@ -19,7 +19,9 @@ Task<Status> DirectoryIndex::load_entries() {
   }
   entries_ = std::move(entries);
   entries_by_name_.reserve(entries_.size());
-  for (const TreeFile& entry : entries_) entries_by_name_[entry.get_name()] = &entry;
+  for (const TreeFile& entry : entries_) {
+    entries_by_name_[std::string(make_key(entry.get_name()).get_text())] = &entry;
+  }
   is_complete_ = true;
   co_return {};
 }
@@ -29,7 +31,7 @@ Task<Result<std::optional<TreeFile>>> DirectoryIndex::find_entry(const std::stri
   if (!is_complete_) {
     auto file = co_await tree_->find_child(directory_, name);
     if (!file.has_error(ErrorCode::not_found)) entry = QFS_CO_TRY(std::move(file));
-  } else if (const auto found = entries_by_name_.find(std::string_view(name));
+  } else if (const auto found = entries_by_name_.find(std::string(make_key(name).get_text()));
              found != entries_by_name_.end()) {
     entry = *found->second;
   }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cli/copy/file_tree.h"
+#include "protocol/case_folding.h"
 
 namespace quorumfs::cli {
 
@@ -24,6 +25,10 @@ class DirectoryIndex {
   const TreeFile& get_directory() const { return directory_; }
   bool is_complete() const { return is_complete_; }
 
+  NameKey make_key(std::string_view name) const {
+    return {name, directory_.attributes.is_case_insensitive()};
+  }
+
   // Empty unless is_complete.
   const std::vector<TreeFile>& get_entries() const { return entries_; }
 
@@ -35,7 +40,7 @@ class DirectoryIndex {
   TreeFile directory_;
   bool is_complete_ = false;
   std::vector<TreeFile> entries_;
-  absl::flat_hash_map<std::string_view, const TreeFile*> entries_by_name_;
+  absl::flat_hash_map<std::string, const TreeFile*> entries_by_name_;  // By NameKey.
 };
 
 // Lists a directory page by page, and pairs each entry with the one of that name in another.

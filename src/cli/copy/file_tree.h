@@ -79,6 +79,7 @@ class FileTree {
   virtual Task<Result<TreeFile>> find_file(std::string path) = 0;
   // Follows a symbolic link in the last component too, and returns a path without links.
   virtual Task<Result<TreeFile>> find_target(std::string path) = 0;
+  // In the cluster, the result has the stored spelling of `name`.
   virtual Task<Result<TreeFile>> find_child(const TreeFile& directory, const std::string& name) = 0;
   // Returns the next few thousand entries at most.
   virtual Task<Result<std::vector<TreeFile>>> read_directory(const TreeFile& directory,

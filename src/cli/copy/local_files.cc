@@ -2,7 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <linux/limits.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/xattr.h>
@@ -52,7 +54,7 @@ TreeFile make_file(std::string path, const struct stat& status) {
                      .gid = status.st_gid,
                      .size = static_cast<uint64_t>(status.st_size),
                      .allocated_size = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE,
-                     .device = status.st_rdev,
+                     .device = S_ISDIR(status.st_mode) ? 0 : status.st_rdev,
                      .access_time = to_wall_time(status.st_atim),
                      .modify_time = to_wall_time(status.st_mtim),
                      .change_time = to_wall_time(status.st_ctim)},
@@ -213,6 +215,13 @@ Result<FileDescriptor> open_directory(const TreeFile& directory, int flags) {
   auto descriptor = open_same_file(directory, flags | O_DIRECTORY);
   if (descriptor.has_error(ErrorCode::not_directory)) return make_replacement_error(directory);
   return descriptor;
+}
+
+bool is_case_insensitive(const TreeFile& directory) {
+  const Result<FileDescriptor> descriptor = open_directory(directory, O_RDONLY);
+  int flags = 0;
+  return descriptor && ioctl(descriptor->get(), FS_IOC_GETFLAGS, &flags) == 0 &&
+         (flags & FS_CASEFOLD_FL) != 0;
 }
 
 Result<TreeFile> find_child(const TreeFile& directory, const std::string& name) {

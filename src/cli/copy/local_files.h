@@ -25,6 +25,9 @@ Result<ByteRange> find_data(const TreeFile& file, uint64_t offset);
 // Returns the ID with which the mount of `path` answers `xattr_name`, or zero if it has none.
 Result<uint64_t> read_mount_identity(const std::string& path, const char* xattr_name);
 
+// Returns false also if `directory` cannot be read.
+bool is_case_insensitive(const TreeFile& directory);
+
 // Returns a path by which this process can open `file`, even if that is unnamed.
 std::string get_access_path(const TreeFile& file);
 

@@ -145,8 +145,9 @@ class LocalTree final : public FileTree {
     co_return co_await runtime_.offload(std::bind_front(function, std::move(arguments)...));
   }
 
-  // Sets `is_in_volume`. A mount reports the cluster's inode numbers, and its bind mounts share its
-  // device. If this file cannot be asked, the next one on the device is.
+  // Sets `is_in_volume`, and the flag of a case-insensitive directory there. A mount reports the
+  // cluster's inode numbers, and its bind mounts share its device. If this file cannot be asked,
+  // the next one on the device is.
   Task<> identify_file(TreeFile& file) {
     if (!is_volume_device_.contains(file.device)) {
       const Result<bool> is_in_volume = co_await is_volume_mount(file.path);
@@ -154,6 +155,10 @@ class LocalTree final : public FileTree {
       is_volume_device_[file.device] = *is_in_volume;
     }
     file.is_in_volume = is_volume_device_[file.device];
+    if (file.is_in_volume && S_ISDIR(file.attributes.mode) &&
+        co_await run_blocking(local::is_case_insensitive, file)) {
+      file.attributes.device = kCaseInsensitiveFlag;
+    }
   }
 
   Task<Result<bool>> is_volume_mount(std::string path) {

@@ -338,8 +338,9 @@ Task<Result<bool>> OldTree::keep_directory(const Directory& parent, const TreeFi
                                            bool keeps_all) {
   const std::string name(entry.get_name());
   if (!is_recorded(parent, entry)) QFS_CO_TRY(co_await check_replaceable(entry));
-  const TreeFile copy =
+  TreeFile copy =
       QFS_CO_TRY(co_await tree_.create_file(*parent.replacement, name, entry.attributes, {}));
+  QFS_CO_TRY(co_await context_.set_case_folding(copy, entry.attributes.is_case_insensitive()));
   const Directory directory{entry, copy, join_path(parent.relative_path, name)};
   bool is_needed = keeps_all;
   const auto visit_entry = [&](const Match& match) -> Task<Status> {

@@ -39,7 +39,8 @@ Task<Status> remove_files(CopyContext& context, const DirectoryPair& pair,
 Task<Result<InodeSet>> find_aliased_copies(CopyContext& context, const DirectoryPair& pair) {
   FileTree& tree = context.destination;
   InodeSet aliased_inodes;
-  if (tree.is_cluster() || pair.copy.is_in_volume) co_return aliased_inodes;
+  if (pair.copy.is_in_volume && !pair.copy.attributes.is_case_insensitive())
+    co_return aliased_inodes;
   absl::flat_hash_set<Checksum> listed_names;
   InodeSet listed_inodes;
   for (ListingCursor cursor; !cursor.is_finished;) {
@@ -76,7 +77,10 @@ Task<Status> remove_extra_entries(CopyContext& context, const DirectoryPair& pai
     std::vector<TreeFile> directories;
     std::vector<TreeFile> files;
     for (auto& [entry, original] : QFS_CO_TRY(co_await matcher.read_page())) {
-      if (original) continue;
+      // A case-insensitive source also finds the name of an extra file beside the copy.
+      if (original &&
+          (original->get_name() == entry.get_name() || pair.copy.attributes.is_case_insensitive()))
+        continue;
       if (!aliased_inodes) aliased_inodes = QFS_CO_TRY(co_await find_aliased_copies(context, pair));
       if (aliased_inodes->contains(entry.attributes.inode)) continue;
       (S_ISDIR(entry.attributes.mode) ? directories : files).push_back(std::move(entry));

@@ -173,8 +173,17 @@ Task<> TreeCopier::run_job(Job job) {
 }
 
 void TreeCopier::queue_entry(const std::shared_ptr<Directory>& directory, TreeFile source) {
-  ++directory->unfinished_count;
   std::string name(source.get_name());
+  if (directory->copy.get_directory().attributes.is_case_insensitive() &&
+      !directory->source.attributes.is_case_insensitive() &&
+      !directory->source_keys.insert(compute_checksum(directory->copy.make_key(name).get_text()))
+           .second) {
+    return context_.record_failure(
+        source.path, make_error(ErrorCode::already_exists,
+                                "another name of the source differs only in letter case, and the "
+                                "destination is case-insensitive"));
+  }
+  ++directory->unfinished_count;
   if (context_.staged_entries) context_.staged_entries->add_entry(directory->relative_path, name);
   if (is_directory(source)) {
     directory_jobs_.push_back({directory, std::move(source), std::move(name)});
@@ -191,6 +200,13 @@ Task<Result<std::optional<TreeFile>>> TreeCopier::find_existing_file(const Job& 
   if (!existing || !directory.parent) co_return existing;
   if (is_excluded(directory, *existing)) co_return make_refusal(*existing, "excluded");
   if (directory.copy.is_complete()) --directory.unmatched_count;
+  if (const std::string old_name(existing->get_name()); old_name != job.name) {
+    const TreeFile& copy = directory.copy.get_directory();
+    directory.is_modified = true;
+    QFS_CO_TRY(co_await context_.destination.rename_file(copy, old_name, job.name,
+                                                         operation::RenameMode::replace));
+    existing = QFS_CO_TRY(co_await context_.destination.find_child(copy, job.name));
+  }
   co_return existing;
 }
 
@@ -299,6 +315,8 @@ Task<Result<std::shared_ptr<TreeCopier::Directory>>> TreeCopier::open_copy(const
       QFS_CO_TRY(co_await check_outside_source(context_.live_tree, *copy, source_root_));
   }
 
+  if (is_new && copy->is_in_volume) QFS_CO_TRY(co_await choose_case_folding(job, *copy));
+
   auto directory = std::make_shared<Directory>(
       job.directory, *job.source,
       DirectoryIndex(tree, confine_changes(QFS_CO_TRY(std::move(copy)))));
@@ -324,6 +342,20 @@ Task<Result<std::shared_ptr<TreeCopier::Directory>>> TreeCopier::open_copy(const
   co_return directory;
 }
 
+// A new directory is case-insensitive like its source, or like the directory that --atomic replaces
+// by it. Otherwise it inherits that, unless the source has ended the inheritance there.
+Task<Status> TreeCopier::choose_case_folding(const Job& job, TreeFile& copy) {
+  if (job.source->attributes.is_case_insensitive())
+    co_return co_await context_.set_case_folding(copy, true);
+  std::optional<TreeFile> replaced;
+  if (context_.policy.replaces_first_base) replaced = co_await find_base_directory(job, 0);
+  if (replaced) {
+    co_return co_await context_.set_case_folding(copy, replaced->attributes.is_case_insensitive());
+  }
+  if (!job.directory->source.attributes.is_case_insensitive()) co_return {};
+  co_return co_await context_.set_case_folding(copy, false);
+}
+
 Status TreeCopier::check_existing_directory(const Job& job, const TreeFile& existing) const {
   if (is_same_file(existing, *job.source)) return make_refusal(existing, "the same file");
   if (is_same_file(existing, source_root_)) return make_refusal(existing, "the source");
@@ -336,17 +368,22 @@ Status TreeCopier::check_existing_directory(const Job& job, const TreeFile& exis
   return {};
 }
 
+Task<std::optional<TreeFile>> TreeCopier::find_base_directory(const Job& job, size_t index) {
+  std::optional<TreeFile> base;
+  if (!job.directory->parent) {
+    base = base_roots_[index];
+  } else if (const std::optional<DirectoryIndex>& parent = job.directory->bases[index]) {
+    base = (co_await parent->find_entry(job.name)).value_or(std::nullopt);
+  }
+  co_return base&& is_directory(*base) ? base : std::nullopt;
+}
+
 // A base that cannot be read only saves nothing.
 Task<Status> TreeCopier::open_bases(const Job& job, Directory& directory) {
   directory.bases.resize(base_roots_.size());
   for (size_t index = 0; index < base_roots_.size(); ++index) {
-    std::optional<TreeFile> base;
-    if (!job.directory->parent) {
-      base = base_roots_[index];
-    } else if (const std::optional<DirectoryIndex>& parent = job.directory->bases[index]) {
-      base = (co_await parent->find_entry(job.name)).value_or(std::nullopt);
-    }
-    if (!base || !is_directory(*base)) continue;
+    const std::optional<TreeFile> base = co_await find_base_directory(job, index);
+    if (!base) continue;
     QFS_CO_TRY(co_await directory.bases[index].emplace(context_.destination, *base).load_entries());
   }
   co_return {};

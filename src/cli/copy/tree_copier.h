@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 
 #include "cli/copy/directory_index.h"
@@ -38,6 +40,8 @@ class TreeCopier {
     bool is_in_nested_mount = false;  // See DirectoryPair.
     // The source's subtree has not changed after this txid. Zero if that is unknown.
     Txid last_change_txid = 0;
+    // Of the NameKeys of the queued entries, if only the copy is case-insensitive.
+    absl::flat_hash_set<Checksum> source_keys;
   };
 
   struct Job {
@@ -66,7 +70,9 @@ class TreeCopier {
 
   Task<Status> copy_directory(const Job& job);
   Task<Result<std::shared_ptr<Directory>>> open_copy(const Job& job);
+  Task<Status> choose_case_folding(const Job& job, TreeFile& copy);
   Status check_existing_directory(const Job& job, const TreeFile& existing) const;
+  Task<std::optional<TreeFile>> find_base_directory(const Job& job, size_t index);
   Task<Status> open_bases(const Job& job, Directory& directory);
   Task<Status> list_next_page(const std::shared_ptr<Directory>& directory);
   Task<bool> skip_unchanged_listing(const std::shared_ptr<Directory>& directory);

@@ -192,6 +192,12 @@ std::optional<Result<QueryAnswer>> CachedTree::find_answer(const Caller& caller,
   } else if (const auto* list = std::get_if<query::ListXattrs>(&query)) {
     const auto file = find_file(list->location, F_OK);
     if (file && !file->has_xattrs) return QueryAnswer(std::vector<std::string>());
+  } else if (const auto* find = std::get_if<query::FindRealName>(&query)) {
+    const auto directory = find_file(find->directory, X_OK);
+    const DirectoryNames* names = directory ? cache_.find_directory_names(*directory) : nullptr;
+    if (names == nullptr) return std::nullopt;
+    const auto* child = names->find_entry({find->name, directory->is_case_insensitive()});
+    if (child != nullptr) return QueryAnswer(child->name);
   } else if (const auto* get = std::get_if<query::GetXattr>(&query)) {
     const auto file = find_file(get->location, get->name.starts_with("user.") ? R_OK : F_OK);
     if (!file || S_ISLNK(file->mode)) return std::nullopt;
@@ -290,8 +296,8 @@ std::optional<Attributes> CachedTree::find_stable_version(const Access& access, 
 // The cached version of `parent` need not be current.
 std::optional<InodeId> CachedTree::find_probable_child(InodeId parent, std::string_view name) {
   const CachedInode* directory = cache_.peek_inode(parent);
-  return directory != nullptr && directory->names ? directory->names->find_child(name)
-                                                  : std::nullopt;
+  if (directory == nullptr || !directory->names) return std::nullopt;
+  return directory->names->find_child({name, directory->attributes.is_case_insensitive()});
 }
 
 // Returns zero if `name` is absent.
@@ -299,7 +305,8 @@ std::optional<InodeId> CachedTree::find_child(const Access& access, InodeId pare
                                               std::string_view name) {
   const auto directory = is_plain_name(name) ? find_version(access, parent, X_OK) : std::nullopt;
   const DirectoryNames* names = directory ? cache_.find_directory_names(*directory) : nullptr;
-  return names != nullptr ? names->find_child(name) : std::nullopt;
+  if (names == nullptr) return std::nullopt;
+  return names->find_child({name, directory->is_case_insensitive()});
 }
 
 std::optional<Result<Attributes>> CachedTree::find_entry(const Access& access, InodeId parent,

@@ -149,7 +149,7 @@ class Planner {
   // An own change may have removed the name since the listing.
   static bool may_be_covered(const LeasedDirectory& directory, const Child& child) {
     if (S_ISDIR(child.second.file_type) && directory.reach <= kFilesReach) return false;
-    return !directory.is_complete() || directory.children.contains(child.second.name);
+    return !directory.is_complete() || directory.has_name(child.second.name);
   }
 
   // The children may have been evicted, or have lost their watch or lease.

@@ -83,7 +83,8 @@ uint32_t Prefetcher::record_lookup_miss(InodeId directory, std::string_view name
   enter_directory(directory);
   if (CachedInode* parent = cache_.peek_inode(directory); parent && count_miss(*parent)) {
     metadata_stream_.countdown = 0;
-    count_hits(metadata_stream_, {directory, DirectoryNames::get_first_offset(name)}, 0);
+    const NameKey key(name, parent->attributes.is_case_insensitive());
+    count_hits(metadata_stream_, {directory, DirectoryNames::get_first_offset(key)}, 0);
   }
   if (recent_read_count_ < 2) return 0;
   if (unread_lookup_count_ < kMaxUnreadLookupCount) return kMaxLookupDataSize;

@@ -22,17 +22,21 @@ std::optional<Result<Attributes>> LeaseCache::lookup(const Reader& reader, Inode
       get_slot(parent, name).pending_count > 0) {
     return std::nullopt;
   }
+  const NameKey key(name, permissions->is_case_insensitive());
   std::optional<InodeId> child;
   const LeasedDirectory* directory = inodes_.find_leased_directory(parent);
   if (directory != nullptr && directory->first_txid <= reader.minimum_txid) {
-    const auto entry = directory->children.find(absl::string_view(name.data(), name.size()));
+    const auto entry =
+        directory->children.find(absl::string_view(key.get_text().data(), key.get_text().size()));
     if (entry != directory->children.end()) child = entry->second;
     if (entry == directory->children.end() && directory->is_complete()) child = InodeId{};
   }
   if (child == InodeId{}) return Result<Attributes>(ErrorCode::not_found);
   if (!child) {
     child = find_leased_child(parent, name);
-    if (child == InodeId{} || find_trusted_lease(*child)->txid > reader.minimum_txid) {
+    const TrustedLease* lease = find_trusted_lease(*child);
+    if (lease == nullptr || lease->txid > reader.minimum_txid ||
+        !key.matches(lease->binding.path)) {
       return std::nullopt;
     }
   }
@@ -165,16 +169,21 @@ LeaseCache::TrustedLease* LeaseCache::find_trusted_lease(InodeId directory) {
   return lease == trusted_leases_.end() ? nullptr : &lease->second;
 }
 
-// Returns zero unless `name` is the binding of a trusted lease.
+// An own change may name a directory in any spelling, even if nothing is known of its parent.
+std::pair<InodeId, std::string> LeaseCache::make_child_key(InodeId parent, std::string_view name) {
+  return {parent, std::string(NameKey(name, /*is_case_insensitive=*/true).get_text())};
+}
+
+// Returns zero unless `name` is the binding of a trusted lease, apart from letter case.
 InodeId LeaseCache::find_leased_child(InodeId parent, std::string_view name) {
-  const auto child = leased_children_.find(std::pair(parent, std::string(name)));
+  const auto child = leased_children_.find(make_child_key(parent, name));
   return child == leased_children_.end() ? InodeId{} : child->second;
 }
 
 void LeaseCache::distrust_lease(InodeId directory) {
   const auto lease = trusted_leases_.extract(directory);
   if (!lease) return;
-  leased_children_.erase(std::pair(lease.mapped().binding.base, lease.mapped().binding.path));
+  leased_children_.erase(make_child_key(lease.mapped().binding.base, lease.mapped().binding.path));
   inodes_.end_own_lease(directory);
 }
 
@@ -197,7 +206,8 @@ bool LeaseCache::adopt_epoch(uint64_t epoch) {
 }
 
 LeaseCache::Slot& LeaseCache::get_slot(InodeId base, std::string_view name) {
-  return slots_[compute_checksum(name, to_underlying(base)) % slots_.size()];
+  const NameKey key(name, /*is_case_insensitive=*/true);
+  return slots_[compute_checksum(key.get_text(), to_underlying(base)) % slots_.size()];
 }
 
 }  // namespace quorumfs::client

@@ -125,6 +125,7 @@ class LeaseCache {
   const Attributes* use_permissions(InodeId directory, Txid minimum_txid);
   void record_use(InodeId root);
   TrustedLease* find_trusted_lease(InodeId directory);
+  static std::pair<InodeId, std::string> make_child_key(InodeId parent, std::string_view name);
   InodeId find_leased_child(InodeId parent, std::string_view name);
 
   LeasedDirectory* find_storable_directory(InodeId directory, AnswerOrigin origin);

@@ -59,7 +59,7 @@ void LeaseCache::record_entries(InodeId directory, const EntryRange& range,
       record_child(location, *child->second, origin);
     }
     const LeasedDirectory* leased = inodes_.find_leased_directory(directory);
-    if (leased != nullptr && !leased->children.contains(entry.name)) {
+    if (leased != nullptr && !leased->has_name(entry.name)) {
       inodes_.set_name_unknown(location);
     }
   }

@@ -68,8 +68,9 @@ void PendingChange::begin_change(const T& change) {
     hold_and_uncover(change.location);
   } else if constexpr (kIsOneOf<T, operation::SetAttributes, operation::SetXattr,
                                 operation::RemoveXattr>) {
-    // A name may refer to any directory.
-    change.location.path.empty() ? hold_location(change.location) : hold_everything();
+    // A name may refer to any directory, and case folding changes the keys of a directory's names.
+    const bool is_local = change.location.path.empty() && !sets_case_folding(request_.operation);
+    is_local ? hold_location(change.location) : hold_everything();
   } else if constexpr (std::same_as<T, operation::ReleaseLeases>) {
     for (const InodeId directory : change.inodes) {
       hold_slot(cache_.get_slot(directory));
@@ -248,12 +249,14 @@ void PendingChange::record_grant(const Location& location, const MutationResult&
                           is_unaffected_by_others(cache_.get_slot(directory)) &&
                           is_unaffected_by_others(cache_.get_slot(location.base, location.path));
   if (!is_trusted) return;
+  const InodeId other_spelling = cache_.find_leased_child(location.base, location.path);
+  if (other_spelling != directory) cache_.distrust_lease(other_spelling);
   LeaseCache::TrustedLease& lease = cache_.trusted_leases_[directory];
   lease.txid = std::max(lease.txid, result.txid);
   lease.attributes = *result.attributes;
   if (!location.path.empty()) {
     lease.binding = location;
-    cache_.leased_children_[{location.base, location.path}] = directory;
+    cache_.leased_children_[LeaseCache::make_child_key(location.base, location.path)] = directory;
   }
   // Without its name, an own rename or removal of the directory would go unnoticed.
   if (!lease.binding.path.empty() || directory == kRootInode) {

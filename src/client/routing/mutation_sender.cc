@@ -5,6 +5,7 @@
 #include "chunk/chunk_codec.h"
 #include "chunk/part_sender.h"
 #include "client/routing/peer_version.h"
+#include "protocol/case_folding.h"
 
 namespace quorumfs::client {
 namespace {
@@ -19,6 +20,12 @@ constexpr size_t kMaxSplitCallCount = 2;
 constexpr size_t kMaxBulkFileCount = 256;
 constexpr Duration kSubscriptionTimeout = SubscribeAcknowledgementsRequest::kLifetime + 2s;
 constexpr Duration kSubscriptionRetryDelay = 500ms;
+
+// A master with an older wire version cannot decode `operation`, and would close the connection.
+uint32_t get_min_wire_version(const Operation& operation) {
+  if (uses_exclusive_lease(operation)) return kExclusiveLeaseWireVersion;
+  return sets_case_folding(operation) ? kCaseFoldingWireVersion : 0;
+}
 
 }  // namespace
 
@@ -135,8 +142,7 @@ Task<Result<MutationResult>> MutationSender::call_master(RpcChannel& channel,
                                                          const MutateRequest& request,
                                                          const TentativeHandler& handler) {
   if ((!request.preconditions.empty() && channel.get_peer_version() < kPreconditionWireVersion) ||
-      (uses_exclusive_lease(request.operation) &&
-       channel.get_peer_version() < kExclusiveLeaseWireVersion)) {
+      channel.get_peer_version() < get_min_wire_version(request.operation)) {
     return send_compatible_request(channel, request, handler);
   }
   return send_request(channel, request, handler);
@@ -147,7 +153,7 @@ Task<Result<MutationResult>> MutationSender::send_compatible_request(RpcChannel&
                                                                      MutateRequest request,
                                                                      TentativeHandler handler) {
   const uint32_t version = QFS_CO_TRY(co_await fetch_peer_version(channel));
-  if (version < kExclusiveLeaseWireVersion && uses_exclusive_lease(request.operation)) {
+  if (version < get_min_wire_version(request.operation)) {
     co_return make_error(ErrorCode::not_supported,
                          "the master runs an older release: wire_version={}", version);
   }

@@ -14,8 +14,8 @@ constexpr uint64_t kRangeOverhead = 24;
 
 }  // namespace
 
-uint64_t DirectoryNames::get_first_offset(std::string_view name) {
-  return hash_name(name) * kBucketSlotCount;
+uint64_t DirectoryNames::get_first_offset(const NameKey& name) {
+  return hash_name(name.get_text()) * kBucketSlotCount;
 }
 
 uint64_t DirectoryNames::get_memory_size() const {
@@ -23,14 +23,24 @@ uint64_t DirectoryNames::get_memory_size() const {
          known_ranges_.size() * kRangeOverhead;
 }
 
-std::optional<InodeId> DirectoryNames::find_child(std::string_view name) const {
+std::optional<InodeId> DirectoryNames::find_child(const NameKey& name) const {
   const uint64_t begin = get_first_offset(name);
-  const uint64_t end = begin + kBucketSlotCount;
-  for (auto child = children_.lower_bound(begin); child != children_.end() && child->first < end;
-       ++child) {
-    if (child->second.name == name) return child->second.inode;
+  if (const Child* child = find_in_bucket(begin, name)) return child->inode;
+  const bool is_known = find_unknown_offset(begin) >= begin + kBucketSlotCount;
+  return is_known ? std::optional(InodeId{}) : std::nullopt;
+}
+
+const DirectoryNames::Child* DirectoryNames::find_entry(const NameKey& name) const {
+  return find_in_bucket(get_first_offset(name), name);
+}
+
+const DirectoryNames::Child* DirectoryNames::find_in_bucket(uint64_t first_offset,
+                                                            const NameKey& name) const {
+  for (auto child = children_.lower_bound(first_offset);
+       child != children_.end() && child->first < first_offset + kBucketSlotCount; ++child) {
+    if (name.matches(child->second.name)) return &child->second;
   }
-  return find_unknown_offset(begin) >= end ? std::optional(InodeId{}) : std::nullopt;
+  return nullptr;
 }
 
 uint64_t DirectoryNames::find_unknown_offset(uint64_t offset) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "protocol/case_folding.h"
 #include "protocol/operations.h"
 #include "protocol/queries.h"
 
@@ -18,13 +19,16 @@ class DirectoryNames {
   };
   using ChildMap = absl::btree_map<uint64_t, Child>;  // By offset.
 
-  static uint64_t get_first_offset(std::string_view name);
+  static uint64_t get_first_offset(const NameKey& name);
 
   const ChildMap& get_children() const { return children_; }
   uint64_t get_memory_size() const;
 
   // Returns zero if `name` is absent, and nullopt if it is unknown.
-  std::optional<InodeId> find_child(std::string_view name) const;
+  std::optional<InodeId> find_child(const NameKey& name) const;
+
+  // Returns null unless `name` is known to exist.
+  const Child* find_entry(const NameKey& name) const;
 
   // Returns the first offset from `offset` on that is unknown, or kEndOfDirectory.
   uint64_t find_unknown_offset(uint64_t offset) const;
@@ -42,6 +46,8 @@ class DirectoryNames {
   InodeId parent{};  // Zero if unknown.
 
  private:
+  const Child* find_in_bucket(uint64_t first_offset, const NameKey& name) const;
+
   ChildMap children_;
   absl::btree_map<uint64_t, uint64_t> known_ranges_;  // From end to begin. They do not touch.
   uint64_t name_size_ = 0;

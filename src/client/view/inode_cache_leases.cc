@@ -111,9 +111,10 @@ void InodeCache::add_current_version(const Attributes& attributes) {
 void InodeCache::set_name_absent(const Location& location) {
   LeasedDirectory* directory = set_leased_name(location, InodeId{});
   if (directory != nullptr && directory->is_complete()) {
-    directory->children.erase(location.path);
-    directory->size -= get_leased_name_size(location.path);
-    size_ -= get_leased_name_size(location.path);
+    const std::string key(directory->make_key(location.path).get_text());
+    directory->children.erase(key);
+    directory->size -= get_leased_name_size(key);
+    size_ -= get_leased_name_size(key);
   }
   evict_entries();
 }
@@ -134,10 +135,11 @@ LeasedDirectory* InodeCache::set_leased_name(const Location& location,
   if (directory->size >= capacity_ / kMaxDetailsDivisor) {
     clear_leased_names(*directory, uncovered);
   }
-  const auto [position, is_new] = directory->children.try_emplace(location.path);
+  const auto [position, is_new] =
+      directory->children.try_emplace(std::string(directory->make_key(location.path).get_text()));
   if (is_new) {
-    directory->size += get_leased_name_size(location.path);
-    size_ += get_leased_name_size(location.path);
+    directory->size += get_leased_name_size(position->first);
+    size_ += get_leased_name_size(position->first);
   }
   const std::optional<InodeId> previous = std::exchange(position->second, child);
   if (previous && previous != child) unlink_child(*previous, uncovered);

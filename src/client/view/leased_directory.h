@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/case_folding.h"
 #include "protocol/queries.h"
 
 namespace quorumfs::client {
@@ -28,6 +29,12 @@ constexpr Reach get_child_reach(Reach reach) { return reach > kFilesReach ? reac
 struct LeasedDirectory {
   // True if the names that `children` lacks are absent.
   bool is_complete() const { return listing_offset == kEndOfDirectory; }
+
+  // Returns the key of `name` in `children`.
+  NameKey make_key(std::string_view name) const { return {name, attributes.is_case_insensitive()}; }
+  bool has_name(std::string_view name) const {
+    return children.contains(std::string(make_key(name).get_text()));
+  }
 
   Reach reach = 0;
   // By a lease on the directory itself. A greater `reach` is inherited through its covering entry.

@@ -64,7 +64,8 @@ std::optional<InodeId> StableView::find_child(InodeId directory, std::string_vie
   const Attributes* parent = find_version(directory, ClaimScope::contents);
   const DirectoryNames* names =
       parent != nullptr && is_plain_name(name) ? cache_.find_directory_names(*parent) : nullptr;
-  const std::optional<InodeId> child = names != nullptr ? names->find_child(name) : std::nullopt;
+  if (names == nullptr) return std::nullopt;
+  const std::optional<InodeId> child = names->find_child({name, parent->is_case_insensitive()});
   if (!child || find_version(directory, ClaimScope::none) != nullptr) return child;
   const CachedInode* cached = cache_.peek_inode(*child);
   if (cached == nullptr) return std::nullopt;

@@ -199,7 +199,8 @@ class SliceChecker {
                   escape_bytes(entry.name), entry.inode);
     };
     ++tally.entry_count;
-    if (hash_name(entry.name) != name_hash) reject_entry("with a wrong hash");
+    const NameKey name_key = tally.inode.make_name_key(entry.name);
+    if (hash_name(name_key.get_text()) != name_hash) reject_entry("with a wrong hash");
     if (!tally.inode.is_directory() || tally.inode.is_orphan()) reject_entry("outside the tree");
     const Result<Inode> child = reader_.get_inode(entry.inode);
     if (!child || child->is_orphan()) return reject_entry("without an inode");

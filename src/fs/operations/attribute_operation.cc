@@ -51,7 +51,19 @@ Status check_time_change(Reader& reader, const Caller& caller, const Inode& inod
 // An update without fields is chown(-1, -1).
 bool is_chown(const SetAttributes& update) {
   return update.uid || update.gid ||
-         !(update.mode || update.size || update.access_time || update.modify_time);
+         !(update.mode || update.size || update.access_time || update.modify_time ||
+           update.is_case_insensitive);
+}
+
+// The entries are stored by their NameKeys, which depend on the flag.
+Status change_case_folding(const Caller& caller, bool is_case_insensitive, Inode& inode) {
+  if (!inode.is_directory()) return ErrorCode::not_directory;
+  if (!is_owner_or_capable(caller, inode.get_permissions())) return ErrorCode::not_permitted;
+  if (is_case_insensitive == inode.is_case_insensitive()) return {};
+  if (inode.id == kRootInode) return ErrorCode::not_supported;
+  if (inode.directory->entry_count != 0) return ErrorCode::not_empty;
+  inode.device ^= kCaseInsensitiveFlag;
+  return {};
 }
 
 void change_ownership_and_mode(const Caller& caller, const SetAttributes& update, Inode& inode) {
@@ -93,6 +105,9 @@ OperationResult run_operation(const OperationContext& context, const SetAttribut
   QFS_TRY(version1::recall_parent_leases(context, previous));
 
   Inode inode = previous;
+  if (update.is_case_insensitive) {
+    QFS_TRY(change_case_folding(caller, *update.is_case_insensitive, inode));
+  }
   if (changes_binding(caller, update, inode)) {
     QFS_TRY(version1::recall_leases(context, {{inode, version1::DirectoryChange::binding}}));
   }

@@ -28,17 +28,21 @@ void scan_entries(Reader& reader, InodeId directory, uint64_t after_offset,
   });
 }
 
-Result<std::string> find_real_name(Reader& reader, InodeId directory, std::string_view name) {
-  if (reader.get_child(directory, name)) return std::string(name);
+Result<std::string> find_real_name(Reader& reader, const Inode& directory, std::string_view name) {
+  if (const auto entry = reader.find_entry(directory.id, directory.make_name_key(name))) {
+    return std::string(entry->name);
+  }
+  if (directory.is_case_insensitive()) return ErrorCode::not_found;
 
   constexpr uint64_t kOffsetsPerFoldedHash = uint64_t{kBucketSlotCount} << kExactHashBits;
   const uint64_t first_offset = (hash_name(name) >> kExactHashBits) * kOffsetsPerFoldedHash;
   const FoldedName folded = fold_case(name);
   Result<std::string> real_name = ErrorCode::not_found;
-  scan_entries(reader, directory, first_offset - 1, [&](uint64_t offset, const StoredEntry& entry) {
-    if (fold_case(entry.name) == folded) real_name = std::string(entry.name);
-    return !real_name && offset - first_offset < kOffsetsPerFoldedHash;
-  });
+  scan_entries(reader, directory.id, first_offset - 1,
+               [&](uint64_t offset, const StoredEntry& entry) {
+                 if (fold_case(entry.name) == folded) real_name = std::string(entry.name);
+                 return !real_name && offset - first_offset < kOffsetsPerFoldedHash;
+               });
   return real_name;
 }
 

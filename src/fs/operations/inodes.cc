@@ -106,7 +106,7 @@ Status count_entry(Transaction& transaction, const Link& link, const StoredEntry
 
 Result<Link> insert_entry(Transaction& transaction, const ResolvedName& name, const Inode& inode) {
   const InodeId directory = name.parent.id;
-  const uint64_t name_hash = hash_name(name.name);
+  const uint64_t name_hash = hash_name(name.parent.make_name_key(name.name).get_text());
   EntryBucket bucket = transaction.read_bucket(directory, name_hash);
   StoredEntry entry{0, static_cast<uint8_t>(IFTODT(inode.mode)), inode.id, name.name};
   while (entry.slot < bucket.size() && bucket[entry.slot].slot == entry.slot) ++entry.slot;
@@ -204,9 +204,11 @@ Status remove_link(Transaction& transaction, const ResolvedName& name, Inode& in
 
 Result<Link> detach_link(Transaction& transaction, const ResolvedName& name) {
   const InodeId directory = name.parent.id;
-  const uint64_t name_hash = hash_name(name.name);
+  const NameKey name_key = name.parent.make_name_key(name.name);
+  const uint64_t name_hash = hash_name(name_key.get_text());
   EntryBucket bucket = transaction.read_bucket(directory, name_hash);
-  const auto* position = std::ranges::find(bucket, name.name, &StoredEntry::name);
+  const auto* position = std::ranges::find_if(
+      bucket, [&](const StoredEntry& entry) { return name_key.matches(entry.name); });
   if (position == bucket.end()) return ErrorCode::not_found;
   const StoredEntry entry = *position;
   bucket.erase(position);

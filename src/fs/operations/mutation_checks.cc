@@ -58,6 +58,7 @@ Status check_operation(const operation::Create& create) {
   if (std::ranges::count(kFileTypes, create.mode & ~uint32_t{ALLPERMS}) == 0) {
     return make_error(ErrorCode::invalid_argument, "unknown file type: mode={:#o}", create.mode);
   }
+  if (create.is_case_insensitive && !S_ISDIR(create.mode)) return ErrorCode::not_directory;
   if (S_ISLNK(create.mode) && create.symlink_target.empty()) return ErrorCode::not_found;
   return check_path(create.symlink_target);
 }

@@ -137,6 +137,9 @@ OperationResult run_operation(const OperationContext& context, const operation::
     transaction.put_blob(make_key(inode.id, InodePart::symlink), create.symlink_target);
   } else if (is_device(inode.mode)) {
     inode.device = create.device;
+  } else if (inode.is_directory() &&
+             (create.is_case_insensitive || name.parent.is_case_insensitive())) {
+    inode.device = kCaseInsensitiveFlag;
   }
   if (create.is_unnamed) {
     QFS_TRY(select_orphan_quota(transaction, inode));

@@ -1,4 +1,6 @@
 // The checks follow the order of Linux, which decides between several applicable errors.
+#include <array>
+
 #include "fs/operations/inodes.h"
 #include "fs/operations/quotas.h"
 #include "fs/operations/version1_leases.h"
@@ -35,6 +37,19 @@ Status check_names(Reader& reader, const ResolvedName& source, const ResolvedNam
     return exchanges ? ErrorCode::invalid_argument : ErrorCode::not_empty;
   }
   return {};
+}
+
+bool are_spellings_of_one_entry(const ResolvedName& source, const ResolvedName& destination) {
+  return source.parent.id == destination.parent.id && source.parent.is_case_insensitive() &&
+         are_other_spellings(source.name, destination.name);
+}
+
+// Makes `name` refer to `storage`, which receives the spelling of its entry.
+void use_stored_spelling(Reader& reader, ResolvedName& name, std::string& storage) {
+  if (!name.parent.is_case_insensitive()) return;
+  if (const auto entry = reader.find_entry(name.parent.id, name.parent.make_name_key(name.name))) {
+    name.name = storage = entry->name;
+  }
 }
 
 Status check_permissions(Reader& reader, const Caller& caller, const ResolvedName& source,
@@ -91,6 +106,14 @@ OperationResult run_operation(const OperationContext& context, const operation::
   Transaction& transaction = context.transaction;
   ResolvedName source = QFS_TRY(resolve_name(transaction, context.caller, rename.source));
   ResolvedName destination = QFS_TRY(resolve_name(transaction, context.caller, rename.destination));
+  const bool exchanges = rename.mode == RenameMode::exchange;
+  std::array<std::string, 2> stored_names;
+  if (exchanges) {
+    use_stored_spelling(transaction, source, stored_names[0]);
+    use_stored_spelling(transaction, destination, stored_names[1]);
+  } else if (are_spellings_of_one_entry(source, destination)) {
+    destination.child.reset();
+  }
   QFS_TRY(check_names(transaction, source, destination, rename.mode));
   Inode& moved = *source.child;
   std::optional<Inode>& target = destination.child;
@@ -99,7 +122,6 @@ OperationResult run_operation(const OperationContext& context, const operation::
     return MutationResult{.attributes = moved.get_attributes(), .replaced_inode = target_id};
   }
 
-  const bool exchanges = rename.mode == RenameMode::exchange;
   QFS_TRY(check_permissions(transaction, context.caller, source, destination, exchanges));
   if (!exchanges && target && target->is_directory() && target->directory->entry_count != 0) {
     return ErrorCode::not_empty;

@@ -73,7 +73,7 @@ class InodeFetcher {
   void add_bucket(InodeId id, std::string_view name) {
     const Result<Inode> directory = tree_.get_inode(id);
     if (!directory) return;
-    const uint64_t name_hash = hash_name(name);
+    const uint64_t name_hash = hash_name(directory->make_name_key(name).get_text());
     FetchedInode& fetched = inodes_.emplace_back(describe_inode(*directory));
     fetched.parent = get_parent(*directory);
     fetched.entries = to_entry_range(name_hash, reader_.read_bucket(id, name_hash));
@@ -85,6 +85,7 @@ class InodeFetcher {
   }
 
   bool is_permitted(const Inode& inode, uint32_t access_mask) {
+    if (caller_.is_old_release && inode.is_case_insensitive()) return false;
     if (query_.checks_caller) return check_access(reader_, caller_, inode, access_mask).has_value();
     return !caller_.is_squashed ||
            (read_squashed_access(reader_, inode, caller_.confinement) & access_mask) == access_mask;

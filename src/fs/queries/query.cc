@@ -155,7 +155,7 @@ class QueryRunner {
   Result<std::string> operator()(const query::FindRealName& query) {
     const Inode directory = QFS_TRY(resolve_directory(query.directory, X_OK));
     if (query.name.size() > kMaxNameSize) return ErrorCode::name_too_long;
-    return find_real_name(reader_, directory.id, query.name);
+    return find_real_name(reader_, directory, query.name);
   }
 
   Result<std::vector<Replacement>> operator()(const query::ListReplacements& query) {

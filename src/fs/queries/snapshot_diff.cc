@@ -3,6 +3,7 @@
 // the paths.
 #include "fs/queries/snapshot_diff.h"
 
+#include <map>
 #include <ranges>
 
 #include "btree/diff_producer.h"
@@ -59,13 +60,29 @@ bool is_at_or_below(std::string_view path, std::string_view directory) {
          (directory == "/" || path.size() == directory.size() || path[directory.size()] == '/');
 }
 
-bool affects_path(const PathChange& change, const query::ListChanges& query) {
-  const bool may_be_rename = change.kind == ChangeKind::renamed || query.is_approximate;
+bool affects_path(const PathChange& change, std::string_view selected_path, bool is_approximate) {
+  const bool may_be_rename = change.kind == ChangeKind::renamed || is_approximate;
   const auto is_selected = [&](std::string_view path) {
-    return is_at_or_below(path, query.path) || (may_be_rename && is_at_or_below(query.path, path));
+    return is_at_or_below(path, selected_path) ||
+           (may_be_rename && is_at_or_below(selected_path, path));
   };
   return is_selected(change.path) ||
          (change.kind != ChangeKind::added && is_selected(change.base_path));
+}
+
+// Returns the normalized `path` with the stored spelling of each component that exists.
+Result<std::string> read_stored_path(Reader& reader, std::string_view path) {
+  std::string stored_path;
+  Result<Inode> directory = reader.get_inode(kRootInode);
+  for (const auto component : std::views::split(path, '/')) {
+    const std::string_view name(component.begin(), component.end());
+    if (name.empty()) continue;
+    const auto entry =
+        directory ? reader.find_entry(directory->id, directory->make_name_key(name)) : std::nullopt;
+    stored_path.append("/").append(entry ? entry->name : name);
+    directory = entry ? reader.get_inode(entry->inode) : ErrorCode::not_found;
+  }
+  return stored_path.empty() ? std::string(path) : stored_path;
 }
 
 template <typename Function, typename T = std::invoke_result_t<Function, Reader&>>
@@ -93,9 +110,10 @@ Result<Txid> find_last_change(Reader& reader, std::string_view path) {
   for (const auto component : std::views::split(path, '/')) {
     const std::string_view name(component.begin(), component.end());
     if (name.empty()) continue;
-    const Result<Inode> child = reader.get_child(inode.id, name);
+    const Result<Inode> child = reader.get_child(inode.get_binding(), name);
     if (!child) break;
-    add_record_txid(make_key(inode.id, InodePart::entry, hash_name(name)));
+    add_record_txid(
+        make_key(inode.id, InodePart::entry, hash_name(inode.make_name_key(name).get_text())));
     inode = *child;
   }
   if (!inode.is_directory()) {
@@ -119,6 +137,11 @@ class PageBuilder {
         cache_(cache) {}
 
   Task<Result<ChangePage>> build_page() {
+    for (const PastRoot* root : {&target_, base_}) {
+      if (root == nullptr) continue;
+      selected_paths_.push_back(QFS_CO_TRY(co_await read_root(
+          tree_, *root, [this](Reader& reader) { return read_stored_path(reader, query_.path); })));
+    }
     btree::KeyRange range = make_key_range(KeySpace::inode, KeySpace::inode);
     range.begin = std::max(range.begin, query_.cursor.key);
     btree::DiffProducer producer(tree_, target_root_, {query_.base_txid, range});
@@ -263,7 +286,12 @@ class PageBuilder {
       }
       PathChange change = QFS_CO_TRY(co_await describe_change(*file, pairs[index]));
       path_bytes_ += change.path.size() + change.base_path.size();
-      if (affects_path(change, query_)) page_.changes.push_back(std::move(change));
+      const auto is_affected = [&](const std::string& path) {
+        return affects_path(change, path, query_.is_approximate);
+      };
+      if (std::ranges::any_of(selected_paths_, is_affected)) {
+        page_.changes.push_back(std::move(change));
+      }
       co_await count_link();
     }
     co_return {};
@@ -306,13 +334,29 @@ class PageBuilder {
     if (!links.base || !links.target) {
       change.kind = links.target ? ChangeKind::added : ChangeKind::removed;
     } else if (links.base->directory == change.directory &&
-               get_file_name(change.base_path) == get_file_name(change.path)) {
+               get_file_name(change.base_path) == get_file_name(change.path) &&
+               !QFS_CO_TRY(co_await has_changed_case_folding(change.directory))) {
       change.kind = ChangeKind::modified;
     } else {
       change.kind = ChangeKind::renamed;
       change.is_modified = QFS_CO_TRY(co_await is_modified(file));
     }
     co_return change;
+  }
+
+  // Such a directory was empty in between, so a backup must move each entry out and back.
+  Task<Result<bool>> has_changed_case_folding(InodeId directory) {
+    if (directory == InodeId{}) co_return false;
+    if (const auto known = changed_case_foldings_.find(directory);
+        known != changed_case_foldings_.end()) {
+      co_return known->second;
+    }
+    const auto read_flag = [directory](Reader& reader) -> Result<bool> {
+      return QFS_TRY(reader.get_inode(directory)).is_case_insensitive();
+    };
+    const bool base_flag = QFS_CO_TRY(co_await read_root(tree_, *base_, read_flag));
+    const bool target_flag = QFS_CO_TRY(co_await read_root(tree_, target_, read_flag));
+    co_return changed_case_foldings_[directory] = base_flag != target_flag;
   }
 
   // The attributes alone would miss an xattr, and a write whose modification time was set back.
@@ -337,6 +381,8 @@ class PageBuilder {
   const PastRoot target_;
   const query::ListChanges& query_;
   ChangedFileCache& cache_;
+  std::vector<std::string> selected_paths_;  // The query's path as each tree spells it.
+  std::map<InodeId, bool> changed_case_foldings_;
   ChangePage page_;
   size_t link_count_ = 0;
   size_t path_bytes_ = 0;

@@ -11,8 +11,10 @@ namespace {
 
 // Returns zero unless `name` is a directory.
 InodeId find_subdirectory(Reader& reader, InodeId parent, std::string_view name) {
-  if (const auto cached = reader.find_cached_binding(parent, name)) return cached->inode;
-  const Result<Inode> child = reader.get_child(parent, name);
+  const Result<Binding> directory = reader.get_binding(parent);
+  if (!directory) return {};
+  if (const auto cached = reader.find_cached_binding(*directory, name)) return cached->inode;
+  const Result<Inode> child = reader.get_child(*directory, name);
   return child && child->is_directory() ? child->id : InodeId{};
 }
 

@@ -18,7 +18,7 @@ struct StoredEntry {
 // Sorted by slot.
 using EntryBucket = absl::InlinedVector<StoredEntry, 1>;
 
-// Returns what hash_exact_name does for the name of `link`.
+// Returns what hash_exact_name does for the NameKey of `link`.
 inline uint64_t get_exact_name_hash(const Link& link) {
   return link.entry_offset / kBucketSlotCount % (uint64_t{1} << kExactHashBits);
 }

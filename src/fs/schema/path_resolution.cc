@@ -25,7 +25,7 @@ Result<Inode> resolve_component(Reader& reader, const Caller& caller, const Bind
   if (name.size() > kMaxNameSize) return ErrorCode::name_too_long;
   if (name == ".." && parent.inode != kRootInode) return reader.get_inode(parent.parent);
   if (name == "." || name == "..") return reader.get_inode(parent.inode);
-  return reader.get_child(parent.inode, name);
+  return reader.get_child(parent, name);
 }
 
 struct LastComponent {
@@ -40,7 +40,7 @@ Result<LastComponent> walk_to_last_component(Reader& reader, const Caller& calle
   while (true) {
     const std::string_view name = take_component(path);
     if (path.empty()) return LastComponent{parent, name};
-    const std::optional<Binding> cached = reader.find_cached_binding(parent.inode, name);
+    const std::optional<Binding> cached = reader.find_cached_binding(parent, name);
     if (cached && check_access(reader, caller, parent, X_OK)) {
       parent = *cached;
     } else {

@@ -14,6 +14,12 @@ std::optional<Txid> find_earliest_open(Reader& reader, SessionId session, const 
   return opener->value.empty() ? state->start_txid : reader.decode_value<Txid>(opener->value);
 }
 
+Status check_case_folding(const Caller& caller, const Permissions& file) {
+  if (!caller.is_old_release || !file.is_case_insensitive) return {};
+  return make_error(ErrorCode::access_denied,
+                    "a case-insensitive directory needs a client of release 0.4.0 or later");
+}
+
 }  // namespace
 
 Acl read_acl(Reader& reader, InodeId inode, std::string_view name) {
@@ -28,6 +34,7 @@ Acl read_acl(Reader& reader, InodeId inode, std::string_view name) {
 
 Status check_access(Reader& reader, const Caller& caller, const Binding& file,
                     uint32_t access_mask) {
+  if (access_mask != F_OK) QFS_TRY(check_case_folding(caller, file.permissions));
   const bool reads_acl = access_mask != F_OK && needs_acl(caller, file.permissions);
   const Acl acl = reads_acl ? read_acl(reader, file.inode, kAccessAclName) : Acl();
   if (!has_access(caller, file.permissions, access_mask, acl)) return ErrorCode::access_denied;
@@ -45,6 +52,7 @@ uint32_t read_squashed_access(Reader& reader, const Inode& file,
 
 Status check_open_access(Reader& reader, const Caller& caller, SessionId session, const Inode& file,
                          uint32_t access_mask) {
+  QFS_TRY(check_case_folding(caller, file.get_permissions()));
   if (!caller.is_squashed ||
       (read_squashed_access(reader, file, caller.confinement) & access_mask) != 0) {
     return {};
@@ -72,7 +80,8 @@ Status check_data_access(Reader& reader, const Caller& caller, const Inode& file
 Status check_may_create(Reader& reader, const Caller& caller, const Inode& directory,
                         std::string_view name) {
   if (directory.is_orphan()) return ErrorCode::not_found;
-  if (name == kSnapshotDirectoryName) return ErrorCode::already_exists;
+  if (directory.make_name_key(name).matches(kSnapshotDirectoryName))
+    return ErrorCode::already_exists;
   return check_access(reader, caller, directory, W_OK | X_OK);
 }
 

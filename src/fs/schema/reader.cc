@@ -50,16 +50,21 @@ EntryBucket Reader::read_bucket(InodeId directory, uint64_t name_hash) {
       .value_or(EntryBucket());
 }
 
-Result<Inode> Reader::get_child(InodeId directory, std::string_view name) {
-  for (const StoredEntry& entry : read_bucket(directory, hash_name(name))) {
-    if (entry.name != name) continue;
-    Result<Inode> child = get_inode(entry.inode);
-    if (path_cache_ != nullptr && child && child->is_directory()) {
-      path_cache_->add_binding(committed_txid_, child->get_binding(), name);
-    }
-    return child;
+std::optional<StoredEntry> Reader::find_entry(InodeId directory, const NameKey& name) {
+  for (const StoredEntry& entry : read_bucket(directory, hash_name(name.get_text()))) {
+    if (name.matches(entry.name)) return entry;
   }
-  return ErrorCode::not_found;
+  return std::nullopt;
+}
+
+Result<Inode> Reader::get_child(const Binding& directory, std::string_view name) {
+  const NameKey key = directory.make_name_key(name);
+  const std::optional<StoredEntry> entry = find_entry(directory.inode, key);
+  Result<Inode> child = entry ? get_inode(entry->inode) : ErrorCode::not_found;
+  if (path_cache_ != nullptr && child && child->is_directory()) {
+    path_cache_->add_binding(committed_txid_, child->get_binding(), key.get_text());
+  }
+  return child;
 }
 
 Result<Binding> Reader::get_binding(InodeId id) {

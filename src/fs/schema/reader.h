@@ -88,16 +88,20 @@ class Reader {
 
   EntryBucket read_bucket(InodeId directory, uint64_t name_hash);
 
+  // Its name is valid until the next write.
+  std::optional<StoredEntry> find_entry(InodeId directory, const NameKey& name);
+
   // Returns the file that `name` refers to in `directory`. Fails with not_found.
-  Result<Inode> get_child(InodeId directory, std::string_view name);
+  Result<Inode> get_child(const Binding& directory, std::string_view name);
 
   // Fails with stale_inode. For a cached directory it reads no record.
   Result<Binding> get_binding(InodeId id);
 
   // Reads no record. Only a subdirectory that get_child has returned can be cached.
-  std::optional<Binding> find_cached_binding(InodeId directory, std::string_view name) {
+  std::optional<Binding> find_cached_binding(const Binding& directory, std::string_view name) {
     if (path_cache_ == nullptr) return std::nullopt;
-    return path_cache_->find_binding(committed_txid_, directory, name);
+    return path_cache_->find_binding(committed_txid_, directory.inode,
+                                     directory.make_name_key(name).get_text());
   }
 
   virtual std::optional<Session> find_session(SessionId id);

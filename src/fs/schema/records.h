@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "consensus/log_entry.h"
+#include "protocol/case_folding.h"
 #include "protocol/exclusive_lease.h"
 #include "protocol/file_types.h"
 
@@ -149,6 +150,10 @@ struct Binding {
   InodeId inode{};
   InodeId parent{};
   Permissions permissions;
+
+  NameKey make_name_key(std::string_view name) const {
+    return {name, permissions.is_case_insensitive};
+  }
 };
 
 struct Inode {
@@ -190,7 +195,11 @@ struct Inode {
   bool is_regular() const { return S_ISREG(mode); }
   bool is_orphan() const { return link_count == 0; }
   InodeId get_parent() const { return primary_link.directory; }  // Zero for the root.
-  Permissions get_permissions() const { return {mode, uid, gid, has_access_acl}; }
+  bool is_case_insensitive() const { return has_case_insensitive_flag(mode, device); }
+  NameKey make_name_key(std::string_view name) const { return {name, is_case_insensitive()}; }
+  Permissions get_permissions() const {
+    return {mode, uid, gid, has_access_acl, is_case_insensitive()};
+  }
   Binding get_binding() const { return {id, get_parent(), get_permissions()}; }
   Attributes get_attributes() const;
   Txid get_revocation_txid(uint32_t access_mask) const;

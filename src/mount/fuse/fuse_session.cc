@@ -1,5 +1,6 @@
 #include "mount/fuse/fuse_session.h"
 
+#include <linux/fs.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -227,6 +228,21 @@ fuse_lowlevel_ops FuseSession::make_operation_table() {
       .create = dispatch_request<create_file, mutation>,
       .getlk = dispatch_request<test_range_lock, query>,
       .setlk = dispatch_request<set_range_lock, mutation>,
+      .ioctl =
+          [](fuse_req_t handle, fuse_ino_t node_id, unsigned command, void*, fuse_file_info*,
+             unsigned flags, const void* input, size_t input_size, size_t output_size) {
+            const bool is_directory = (flags & FUSE_IOCTL_DIR) != 0;
+            uint32_t inode_flags = 0;
+            if (is_directory && (command == FS_IOC_GETFLAGS || command == FS_IOC_FSGETXATTR)) {
+              dispatch_request<get_inode_flags, query>(handle, node_id, command, output_size);
+            } else if (is_directory && command == FS_IOC_SETFLAGS &&
+                       input_size >= sizeof(inode_flags)) {
+              std::memcpy(&inode_flags, input, sizeof(inode_flags));
+              dispatch_request<set_inode_flags, mutation>(handle, node_id, inode_flags);
+            } else {
+              fuse_reply_err(handle, ENOTTY);
+            }
+          },
       .flock = dispatch_request<set_file_lock, mutation>,
       .fallocate = dispatch_request<allocate_range, mutation>,
       .readdirplus = dispatch_request<read_directory, query>,
@@ -269,10 +285,10 @@ Status FuseSession::start_serving() {
 void FuseSession::configure_connection(void* session, fuse_conn_info* connection) {
   // Without FUSE_CAP_ATOMIC_O_TRUNC, a truncating open sends a SETATTR, whose caller holds the
   // inode's lock and takes the size from the reply.
-  connection->want =
-      connection->capable &
-      (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_EXPLICIT_INVAL_DATA |
-       FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK);
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_EXPLICIT_INVAL_DATA |
+                      FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_CACHE_SYMLINKS |
+                      FUSE_CAP_IOCTL_DIR | FUSE_CAP_DONT_MASK);
   // This implies default_permissions. Without that, nobody would check the calls that send no
   // request, such as the open of a device or inotify_add_watch.
   connection->want |= FUSE_CAP_POSIX_ACL;

@@ -1,12 +1,14 @@
 #include "mount/kernel/calling_thread.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <csignal>
+#include <cstdio>
 #include <fstream>
 #include <span>
 
@@ -208,6 +210,16 @@ Task<bool> is_in_system_call(Runtime& runtime, pid_t thread_id, std::span<const 
   co_return !call.empty() && absl::c_linear_search(numbers, call[0]);
 }
 
+// Returns the components of the path at `address`. It waits for any mmap of the process.
+std::vector<std::string> read_path_components(pid_t thread_id, uint64_t address) {
+  std::string path(kMaxPathSize + 1, '\0');
+  // The read ends early at a page that is not mapped.
+  std::ignore = pread(open_proc_file(thread_id, "mem").get(), path.data(), kMaxPathSize,
+                      static_cast<off_t>(address));
+  path.resize(path.find('\0'));
+  return absl::StrSplit(path, '/', absl::SkipEmpty());
+}
+
 }  // namespace
 
 bool has_own_proc_filesystem() {
@@ -254,6 +266,23 @@ Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id) {
   if (absl::c_linear_search(kRenameCalls, call[0])) co_return PathUse::rename;
   if (absl::c_linear_search(kChangeDirectoryCalls, call[0])) co_return PathUse::working_directory;
   co_return get_required_access(call) ? PathUse::access : PathUse::unknown;
+}
+
+Task<bool> is_renaming_to(Runtime& runtime, pid_t thread_id, std::string old_name,
+                          std::string new_name) {
+  const SystemCall call = co_await read_system_call(runtime, thread_id);
+  if (call.empty() || !absl::c_linear_search(kRenameCalls, call[0]) ||
+      (call[0] == SYS_renameat2 && (call[5] & RENAME_EXCHANGE) != 0)) {
+    co_return false;
+  }
+  const bool has_descriptors = call[0] == SYS_renameat || call[0] == SYS_renameat2;
+  co_return co_await runtime.offload([=] {
+    const auto source = read_path_components(thread_id, call[has_descriptors ? 2 : 1]);
+    const auto destination = read_path_components(thread_id, call[has_descriptors ? 4 : 2]);
+    return !source.empty() && source.back() == old_name && !destination.empty() &&
+           destination.back() == new_name &&
+           absl::c_count(source, new_name) + absl::c_count(destination, new_name) == 1;
+  });
 }
 
 bool is_resolving_parent(pid_t thread_id) {

@@ -44,6 +44,11 @@ enum class PathUse : uint8_t {
 // Classifies the system call in which the thread is blocked.
 Task<PathUse> find_path_use(Runtime& runtime, pid_t thread_id);
 
+// Returns true if the thread is blocked in a rename, other than an exchange, from `old_name` to
+// `new_name`, and no other component of its paths is `new_name`.
+Task<bool> is_renaming_to(Runtime& runtime, pid_t thread_id, std::string old_name,
+                          std::string new_name);
+
 // Returns true if the blocked thread is resolving the parent of a path, which precedes the locks of
 // a rename. Only CAP_SYS_ADMIN can tell.
 bool is_resolving_parent(pid_t thread_id);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "protocol/case_folding.h"
 
 namespace quorumfs::mount {
 
@@ -44,6 +45,7 @@ void DirectoryTable::add_reference(InodeId directory, const Node& parent, std::s
 
 void DirectoryTable::set_entry(InodeId directory, Directory& entry, const Node& parent,
                                std::string_view name) {
+  entry.key_hash = compute_key_hash(parent, name);
   entry.parent = make_key(parent);
   entry.name_hash = compute_checksum(name);
   if (entry.granted_key != EntryKey{parent.inode, entry.name_hash}) {
@@ -68,6 +70,7 @@ void DirectoryTable::remove_references(InodeId directory, uint64_t reference_cou
   if (entry->saved != nullptr) slots_.release_slot(*entry->saved);
   forget_entry_grant(directory, *entry);
   directories_.erase(directory);
+  case_insensitive_directories_.erase(directory);
 }
 
 bool DirectoryTable::has_move(InodeId directory) {
@@ -77,6 +80,23 @@ bool DirectoryTable::has_move(InodeId directory) {
 
 void DirectoryTable::record_move_count(InodeId directory, uint32_t move_count) {
   directories_.at(directory).move_count = move_count;
+}
+
+void DirectoryTable::record_case_folding(const Attributes& directory) {
+  if (directory.is_case_insensitive()) {
+    case_insensitive_directories_.insert(directory.inode);
+  } else {
+    case_insensitive_directories_.erase(directory.inode);
+  }
+}
+
+bool DirectoryTable::is_case_insensitive(InodeId directory) const {
+  return case_insensitive_directories_.contains(directory);
+}
+
+uint64_t DirectoryTable::compute_key_hash(const Node& parent, std::string_view name) const {
+  if (!is_case_insensitive(parent.inode)) return 0;
+  return compute_checksum(NameKey(name, /*is_case_insensitive=*/true).get_text());
 }
 
 bool DirectoryTable::may_have_old_parent(const Attributes& directory) {
@@ -135,8 +155,10 @@ void DirectoryTable::record_rename(InodeId directory, const Node& parent, std::s
 
 bool DirectoryTable::may_move_entry(InodeId directory, const Node& parent, std::string_view name) {
   const Directory* entry = directories_.find(directory);
-  return entry != nullptr && (entry->move.alias_number != 0 || entry->parent != make_key(parent) ||
-                              entry->name_hash != compute_checksum(name));
+  if (entry == nullptr) return false;
+  if (entry->move.alias_number != 0 || entry->parent != make_key(parent)) return true;
+  return entry->name_hash != compute_checksum(name) &&
+         (entry->key_hash == 0 || entry->key_hash != compute_key_hash(parent, name));
 }
 
 std::array<InodeId, 2> DirectoryTable::list_parents(InodeId directory) {

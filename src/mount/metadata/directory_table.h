@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
 #include <span>
@@ -40,6 +41,10 @@ class DirectoryTable {
   // Records the Attributes::move_count of the reply that add_reference has counted.
   void record_move_count(InodeId directory, uint32_t move_count);
 
+  // The second returns the flag of the last `directory` that the first was given.
+  void record_case_folding(const Attributes& directory);
+  bool is_case_insensitive(InodeId directory) const;
+
   // True if the kernel may have `directory` under an earlier parent than these attributes had.
   bool may_have_old_parent(const Attributes& directory);
 
@@ -54,7 +59,8 @@ class DirectoryTable {
   // Records a rename through this mount, which the kernel applies by itself.
   void record_rename(InodeId directory, const Node& parent, std::string_view name);
 
-  // True if a lookup that returns `directory` as `name` in `parent` may move its entry.
+  // True if a lookup that returns `directory` as `name` in `parent` may move its entry. A move
+  // between two spellings of a name does not count, since both stay valid.
   bool may_move_entry(InodeId directory, const Node& parent, std::string_view name);
 
   // Returns the directories that may have the entry of `directory`, and zero for each that is
@@ -98,6 +104,7 @@ class DirectoryTable {
   struct Directory {
     ParentKey parent;
     uint64_t name_hash = 0;
+    uint64_t key_hash = 0;  // Of the name's NameKey, or zero unless the parent is case-insensitive.
     uint64_t reference_count = 0;
     uint32_t move_count = 0;
     Move move;
@@ -107,6 +114,7 @@ class DirectoryTable {
   };
 
   static ParentKey make_key(const Node& parent) { return {parent.inode, parent.alias_number}; }
+  uint64_t compute_key_hash(const Node& parent, std::string_view name) const;
   void save_directory(InodeId directory, Directory& entry);
   void set_entry(InodeId directory, Directory& entry, const Node& parent, std::string_view name);
   void forget_entry_grant(InodeId directory, Directory& entry);
@@ -114,6 +122,7 @@ class DirectoryTable {
   SlotPool<SavedDirectory> slots_;
   ShardedMap<absl::flat_hash_map<InodeId, Directory>> directories_;
   absl::flat_hash_map<EntryKey, GrantedEntry> granted_entries_;
+  absl::flat_hash_set<InodeId> case_insensitive_directories_;  // The mount's root may be one.
   uint64_t rename_count_ = 0;
   uint32_t last_alias_number_ = 0;
 };

@@ -147,7 +147,8 @@ MetadataGrants::Grant MetadataGrants::grant_listed_entry(Upcall& upcall, InodeId
 bool MetadataGrants::grant_absence(const Caller& caller, InodeId parent, std::string_view name) {
   if (name.size() > kMaxNameSize || !may_grant_entry(parent, /*is_directory=*/false)) return false;
   const Attributes& directory = records_.at(parent).attributes;
-  if (runtime_.get_wall_time() < directory.change_time + kAbsenceChangePeriod ||
+  if (directory.is_case_insensitive() ||
+      runtime_.get_wall_time() < directory.change_time + kAbsenceChangePeriod ||
       !holder_.hold_version(directory, /*is_first=*/false)) {
     return false;
   }
@@ -229,7 +230,15 @@ bool MetadataGrants::may_grant_entry(InodeId parent, const Attributes& file) {
          may_grant_entry(parent, S_ISDIR(file.mode));
 }
 
+// The kernel has an entry for each spelling of a file's name, and may keep only that of the stored
+// one. It moves the one entry of a directory between spellings, which could take a timeout along.
 bool MetadataGrants::add_entry(InodeId parent, std::string_view name, Record& record) {
+  if (const Attributes& directory = records_.at(parent).attributes;
+      directory.is_case_insensitive() &&
+      (S_ISDIR(record.attributes.mode) ||
+       holder_.find_child(directory, name) != record.attributes.inode)) {
+    return false;
+  }
   if (record.entry != nullptr) {
     return record.entry->get_parent() == parent && record.entry->get_name() == name;
   }

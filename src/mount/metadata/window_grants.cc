@@ -204,7 +204,9 @@ Task<> WindowGrants::watch_directory(InodeId directory) {
 bool WindowGrants::may_grant_entries(InodeId parent) {
   const Record* record = find_record(parent);
   const Attributes* current = view_.find_stable_version(parent, ClaimScope::contents);
-  return record != nullptr && current != nullptr && record->applied.permissions.is_applied() &&
+  // The kernel would keep one spelling of a name after another has changed it.
+  return record != nullptr && current != nullptr && !current->is_case_insensitive() &&
+         record->applied.permissions.is_applied() &&
          record->attributes.get_permissions() == current->get_permissions() &&
          (view_.get_cache().is_root_allowed() || is_searchable_by_all(current->get_permissions()));
 }

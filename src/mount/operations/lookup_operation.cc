@@ -105,11 +105,24 @@ Task<Result<Attributes>> resolve_name(Request& request, const char* name) {
   }
 }
 
+// See MountOptions::has_exact_names.
+Task<Status> check_spelling(Request& request, const char* name) {
+  MountState& mount = request.mount;
+  const Node& parent = request.node;
+  if (!parent.is_live() || !mount.cached_directories.is_case_insensitive(parent.inode)) {
+    co_return {};
+  }
+  const std::string stored_name =
+      QFS_CO_TRY(co_await request.run_query(query::FindRealName{parent.get_location(), name}));
+  co_return stored_name == name ? Status() : ErrorCode::not_found;
+}
+
 // The kernel checks chmod, unlink and others by the permissions that it has after the lookup.
 Task<Result<Attributes>> resolve_and_update_permissions(Request& request, const char* name) {
   PermissionTable& permissions = request.mount.permissions;
   for (InodeId updated_inode{};;) {
     Result<Attributes> file = co_await resolve_name(request, name);
+    if (file && request.mount.has_exact_names) QFS_CO_TRY(co_await check_spelling(request, name));
     if (file)
       co_await request.mount.link_removals.wait_for_removals(to_underlying(file->inode), *file);
     if (!file || !request.node.is_live() || file->inode == updated_inode ||
@@ -140,7 +153,9 @@ EntryTask look_up_file(Request& request, const char* name) {
   if (followed_directory != InodeId{} && (!result || result->inode != followed_directory)) {
     directories.record_invalidation(thread_id, {request.node.inode, name}, followed_directory);
   }
-  const bool is_second_name = co_await is_second_rename_name(request, name, result);
+  const RenameAnswer rename_answer = co_await choose_rename_answer(request, name, result);
+  if (rename_answer == RenameAnswer::absent) co_return ErrorCode::not_found;
+  const bool is_second_name = rename_answer == RenameAnswer::alias;
   if (request.find_grants() != nullptr)
     request.mount.listings.record_lookup(request.context.pid, request.node.inode);
   if (const auto reply = result ? std::nullopt : grant_absence(request, name)) co_return *reply;

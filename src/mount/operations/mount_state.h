@@ -96,7 +96,8 @@ struct MountState {
   CallerReader callers;
   SystemSetting protected_hardlinks{"fs/protected_hardlinks", 1};
   SystemSetting protected_regular{"fs/protected_regular", 2};
-  bool is_hard = false;                      // See MountOptions.
+  bool is_hard = false;  // See MountOptions for both.
+  bool has_exact_names = false;
   client::StagingClient* staging = nullptr;  // `client`, if it stages changes.
   SavedListings* saved_listings = nullptr;
   LookupHistory lookups;

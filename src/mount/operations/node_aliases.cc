@@ -1,6 +1,7 @@
 #include "mount/operations/node_aliases.h"
 
 #include "mount/operations/replies.h"
+#include "protocol/case_folding.h"
 
 namespace quorumfs::mount {
 namespace {
@@ -110,34 +111,50 @@ Task<uint32_t> choose_directory_alias(Request& request, const char* name, InodeI
 // If both names of a rename resolve to one kernel inode, the kernel reports success by itself. That
 // is wrong if another client renamed the file between the two lookups. So the second name gets
 // another kernel inode than the first, and the masters decide.
-Task<bool> is_second_rename_name(Request& request, std::string_view name,
-                                 const Result<Attributes>& file) {
+Task<RenameAnswer> choose_rename_answer(Request& request, std::string_view name,
+                                        const Result<Attributes>& file) {
   const pid_t thread_id = request.context.pid;
   LookupHistory& history = request.mount.lookups;
   const InodeId inode = file ? file->inode : InodeId{};
   // For anonymous callers, see assign_node.
-  if (thread_id == kAnonymousThreadId || !request.mount.client.is_writable()) co_return false;
+  if (thread_id == kAnonymousThreadId || !request.mount.client.is_writable()) {
+    co_return RenameAnswer::ordinary;
+  }
   const LookupHistory::Lookup& previous = history.record_lookup(
       thread_id, request.node.inode, name, inode,
       file && !S_ISDIR(file->mode) && file->link_count > 1, request.mount.runtime.get_time());
   // A dead daemon may have answered the first lookup. Its name is not kept.
   const bool spans_restart = inode == request.mount.restart_state.record_lookup(
                                           thread_id, request.node.inode, name, inode);
-  if (inode == InodeId{} || !request.node.is_live()) co_return false;
+  if (inode == InodeId{} || !request.node.is_live()) {
+    co_return RenameAnswer::ordinary;
+  }
   // With a granted entry, the first lookup sends no request.
   DirectoryTable& directories = request.mount.cached_directories;
   const bool follows_grant = S_ISDIR(file->mode) && directories.has_had_entry_grant(inode) &&
                              directories.may_move_entry(inode, request.node, name) &&
                              !is_resolving_parent(thread_id);
-  if (inode != previous.inode && !spans_restart && !follows_grant) co_return false;
+  if (inode != previous.inode && !spans_restart && !follows_grant) {
+    co_return RenameAnswer::ordinary;
+  }
 
   const std::vector<EntryTable::Entry> first_names{previous.entry};
+  const bool is_other_spelling =
+      previous.entry.parent == request.node.inode && are_other_spellings(previous.entry.name, name);
   const PathUse use = co_await find_path_use(request.mount.runtime, thread_id);
-  const bool needs_alias = (use == PathUse::rename || use == PathUse::unknown) &&
-                           (spans_restart || !co_await are_hard_links(request, first_names, *file));
+  if (is_other_spelling && use == PathUse::rename &&
+      co_await is_renaming_to(request.mount.runtime, thread_id, first_names[0].name,
+                              std::string(name))) {
+    history.record_lookup(thread_id, request.node.inode, name, {}, /*has_other_names=*/false,
+                          request.mount.runtime.get_time());
+    co_return RenameAnswer::absent;
+  }
+  const bool needs_alias =
+      (use == PathUse::rename || use == PathUse::unknown) &&
+      (spans_restart || is_other_spelling || !co_await are_hard_links(request, first_names, *file));
   LookupHistory::Lookups& lookups = history.get_lookups(thread_id);
   (needs_alias ? lookups.current : lookups.previous).inode = {};
-  co_return needs_alias;
+  co_return needs_alias ? RenameAnswer::alias : RenameAnswer::ordinary;
 }
 
 Task<Node> choose_node(Request& request, const char* name, const Attributes& file,

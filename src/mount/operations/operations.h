@@ -79,6 +79,10 @@ Task<Result<std::string>> read_directory(Request& request, size_t size, uint64_t
                                          fuse_file_info info);
 Task<Status> release_directory(Request& request, fuse_file_info info);
 
+// flag_operations.cc. They serve the ioctls of lsattr and chattr on a directory.
+Task<Result<std::string>> get_inode_flags(Request& request, unsigned command, size_t size);
+Task<Result<fuse_ioctl_out>> set_inode_flags(Request& request, uint32_t flags);
+
 // xattr_operations.cc
 Task<Result<std::string>> get_xattr(Request& request, const char* name, size_t size);
 Task<Result<std::string>> list_xattrs(Request& request, size_t size);

@@ -67,6 +67,7 @@ fuse_attr_out make_attribute_reply(Request& request, const Attributes& attribute
   if (request.node.is_live() && attributes.inode != InodeId{}) {
     request.mount.permissions.record_reply(request.upcall.node_id, attributes);
     request.mount.special_files.record_reply(attributes, /*reference_count=*/0);
+    if (S_ISDIR(attributes.mode)) request.mount.cached_directories.record_case_folding(attributes);
   }
   return {.attr_valid = CacheOwner::get_attribute_seconds(request.node),
           .attr = convert_attributes(request.mount, request.node, attributes)};
@@ -83,6 +84,7 @@ fuse_entry_out make_counted_entry_reply(Request& request, const Node& child,
   if (S_ISDIR(attributes.mode) && child.is_live() && child.alias_number == 0) {
     request.mount.cached_directories.add_reference(child.inode, request.node, name);
     request.mount.cached_directories.record_move_count(child.inode, attributes.move_count);
+    request.mount.cached_directories.record_case_folding(attributes);
   }
   request.mount.assigned_entries.add_reference(child);
   const uint64_t node_id = request.mount.nodes.acquire_id(child);

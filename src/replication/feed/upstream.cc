@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "protocol/case_folding.h"
 #include "protocol/health/slow_nodes.h"
 
 namespace quorumfs::replication {
@@ -139,6 +140,14 @@ void Upstream::append_metrics(std::vector<Metric>& metrics) const {
   const NodeId node = selected_ == nullptr ? NodeId() : get_node()->id;
   metrics.emplace_back("upstream_node_id", to_underlying(node));
   metrics.emplace_back("upstream_changes_total", change_count_);
+}
+
+// A node of 0.3.0 sends only old fields, and no directory is case-insensitive while one runs.
+QueryRequest Upstream::adapt_request(const QueryRequest& request, const Candidate& candidate) {
+  QueryRequest adapted = request;
+  adapted.caller.is_old_release &=
+      candidate.feed_channel.rpc.get_peer_version() >= kCaseFoldingWireVersion;
+  return adapted;
 }
 
 bool Upstream::is_transient(const Error& error) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/admin_messages.h"
+#include "protocol/client_messages.h"
 #include "protocol/health/health_monitor.h"
 #include "replication/feed/feed_messages.h"
 
@@ -34,8 +35,9 @@ class Upstream {
     Error error{ErrorCode::unreachable, "no candidate answers"};
     while (selected_ != nullptr && runtime_.get_time() < deadline) {
       const std::shared_ptr<Candidate> candidate = selected_;
-      auto response =
-          co_await candidate->request_channel->call(request, deadline - runtime_.get_time());
+      const Request& compatible_request = adapt_request(request, *candidate);
+      auto response = co_await candidate->request_channel->call(compatible_request,
+                                                                deadline - runtime_.get_time());
       if (response || !is_transient(response.error())) co_return response;
       error = std::move(response.error());
       if (candidate == selected_) co_await runtime_.wait_for(selection_finished_, kRetryInterval);
@@ -75,6 +77,12 @@ class Upstream {
     MonotonicTime demotion_end_time;
     std::optional<FeedPosition> position;  // Set if it answered the latest probe or poll.
   };
+
+  // These remove what the node of `candidate` cannot decode.
+  static const auto& adapt_request(const auto& request, const Candidate& /*candidate*/) {
+    return request;
+  }
+  static QueryRequest adapt_request(const QueryRequest& request, const Candidate& candidate);
 
   static bool is_transient(const Error& error);
   void demote_if_slow(Candidate& candidate, Duration poll_latency);
