@@ -59,6 +59,8 @@ struct EntryRange {
 
 // One version of an inode, with those of its records that were requested and may be read.
 struct FetchedInode {
+  static constexpr size_t kMinFieldCount = 7;
+
   Attributes attributes;
   std::string access_acl;  // The value of its xattr, if it has one.
   std::string symlink_target;
@@ -68,6 +70,8 @@ struct FetchedInode {
   // file of at most kMaxAttachedFileSize bytes.
   std::vector<FileExtent> extents;
   uint64_t extents_end = 0;
+  // All those named "user.*", if it has a few small xattrs. Samba reads one with each file.
+  std::optional<std::vector<Xattr>> user_xattrs;
 };
 
 struct DirectoryCursor {

@@ -282,6 +282,34 @@ TEST_P(PrefetchTest, AWalkWithoutReadsFetchesNoData) {
   EXPECT_LE(cost.byte_count, files.size() * 256);
 }
 
+TEST_P(PrefetchTest, SmallXattrsComeWithTheirFiles) {
+  publish_build(1, 400);
+  const auto set_xattr = [&](const File& file, const std::string& value) {
+    mutate(operation::SetXattr{{build, file.directory + "/" + file.name}, "user.DOSATTRIB", value});
+  };
+  const auto get_xattr = [&](const File& file, const char* name, const Caller& caller = {}) {
+    const InodeId inode = look_up(look_up(build, file.directory), file.name);
+    return run_task(reader->query(caller, query::GetXattr{{inode}, name}));
+  };
+  for (const File& file : files) set_xattr(file, file.name);
+  mutate(operation::SetAttributes{{build, "0/" + files.back().name}, 0600});
+  simulation.run_for(kMaxLag);
+  const double query_count = count_queries([&] {
+    list_directory(look_up(build, "0"));
+    for (const File& file : files) {
+      EXPECT_EQ(get_xattr(file, "user.DOSATTRIB").value(), file.name);
+      EXPECT_TRUE(get_xattr(file, "user.other").has_error(ErrorCode::no_attribute));
+      simulation.run_for(50us);
+    }
+  });
+  EXPECT_LT(query_count, files.size() / 2);
+  EXPECT_TRUE(get_xattr(files.back(), "user.DOSATTRIB", {.uid = 1000, .gid = 1000})
+                  .has_error(ErrorCode::access_denied));
+  set_xattr(files.front(), "changed");
+  simulation.run_for(kMaxLag);
+  EXPECT_EQ(get_xattr(files.front(), "user.DOSATTRIB").value(), "changed");
+}
+
 TEST_P(PrefetchTest, ATreeThatExceedsTheMemoryStillTakesFewRequests) {
   publish_build(60, 100);
   start_reader({.preferred_node = GetParam(), .memory_limit = 8 * kMiB});

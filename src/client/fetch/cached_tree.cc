@@ -9,13 +9,17 @@
 namespace quorumfs::client {
 namespace {
 
-// False also for a name that a node would refuse.
+// False for a name that a node would refuse, and for those of ACLs.
+bool is_ordinary_xattr_name(std::string_view name) {
+  const std::string_view prefix = name.substr(0, name.find('.') + 1);
+  return (prefix == "user." || prefix == "security." || prefix == "trusted.") && name != prefix &&
+         name.size() <= kMaxNameSize && name.find('\0') == std::string_view::npos;
+}
+
 bool is_xattr_absent(const Attributes& file, std::string_view name) {
   if (name == kAccessAclName) return !file.has_access_acl;
   if (name == kDefaultAclName) return !file.has_default_acl;
-  const std::string_view prefix = name.substr(0, name.find('.') + 1);
-  return !file.has_xattrs && (prefix == "user." || prefix == "security." || prefix == "trusted.") &&
-         name != prefix && name.size() <= kMaxNameSize && name.find('\0') == std::string_view::npos;
+  return !file.has_xattrs && is_ordinary_xattr_name(name);
 }
 
 }  // namespace
@@ -204,6 +208,12 @@ std::optional<Result<QueryAnswer>> CachedTree::find_answer(const Caller& caller,
     if (is_xattr_absent(*file, get->name)) return Result<QueryAnswer>(ErrorCode::no_attribute);
     const Acl acl = get->name == kAccessAclName ? cache_.find_acl(*file) : Acl();
     if (!acl.empty()) return QueryAnswer(encode_acl(acl));
+    const std::vector<Xattr>* xattrs = cache_.find_user_xattrs(*file);
+    if (xattrs != nullptr && get->name.starts_with("user.") && is_ordinary_xattr_name(get->name)) {
+      const auto xattr = std::ranges::find(*xattrs, get->name, &Xattr::name);
+      if (xattr == xattrs->end()) return Result<QueryAnswer>(ErrorCode::no_attribute);
+      return QueryAnswer(xattr->value);
+    }
   }
   return std::nullopt;
 }

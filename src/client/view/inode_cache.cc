@@ -91,6 +91,13 @@ void InodeCache::add_details(std::span<const FetchedInode> inodes) {
     if (!inode.symlink_target.empty() && find_symlink_target(inode.attributes) == nullptr) {
       reserve_details(*entry, inode.symlink_target.size()).symlink_target = inode.symlink_target;
     }
+    if (inode.user_xattrs && find_user_xattrs(inode.attributes) == nullptr) {
+      uint64_t size = 0;
+      for (const auto& [name, value] : *inode.user_xattrs)
+        size += sizeof(Xattr) + name.size() + value.size();
+      reserve_details(*entry, size).user_xattrs =
+          std::make_unique<std::vector<Xattr>>(*inode.user_xattrs);
+    }
     if (!inode.entries) continue;
     set_entry_range(*entry, *inode.entries);
     entry->names->parent = inode.parent;
@@ -103,6 +110,11 @@ const std::string* InodeCache::find_symlink_target(const Attributes& link) {
   const bool is_known =
       entry != nullptr && entry->details && !entry->details->symlink_target.empty();
   return is_known ? &entry->details->symlink_target : nullptr;
+}
+
+const std::vector<Xattr>* InodeCache::find_user_xattrs(const Attributes& file) {
+  const Entry* entry = find_version(file);
+  return entry != nullptr && entry->details ? entry->details->user_xattrs.get() : nullptr;
 }
 
 const DirectoryNames* InodeCache::find_directory_names(const Attributes& directory) {

@@ -118,6 +118,7 @@ class InodeCache {
   // Returns an empty ACL if it is not known.
   Acl find_acl(const Attributes& file);
   const std::string* find_symlink_target(const Attributes& link);
+  const std::vector<Xattr>* find_user_xattrs(const Attributes& file);
   const DirectoryNames* find_directory_names(const Attributes& directory);
 
   // Replaces the version `previous` by `next`, which keeps the names apart from `changes`.
@@ -152,6 +153,7 @@ class InodeCache {
   struct Details {
     std::vector<AclEntry> acl;
     std::string symlink_target;
+    std::unique_ptr<std::vector<Xattr>> user_xattrs;
     absl::btree_map<uint64_t, ExtentRange> ranges;  // Disjoint, by their end.
   };
 

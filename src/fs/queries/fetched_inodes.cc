@@ -18,6 +18,7 @@ constexpr size_t kMaxFileExtentCount = 16;
 constexpr size_t kMaxChunkRangeCount = 384;  // Each may cost the node a read of its disk.
 // An ACL or the target of a link takes up to 8 KiB, so the count of inodes is no bound.
 constexpr size_t kMaxTotalDetailSize = 256 * kKiB;
+constexpr uint32_t kMaxAttachedXattrBytes = 2 * kKiB;  // As Inode::xattr_bytes counts them.
 
 // A slice holds whole blocks.
 uint64_t get_slice_size(const ChunkRange& range) {
@@ -101,7 +102,25 @@ class InodeFetcher {
           reader_.find_blob(make_key(inode.id, InodePart::symlink)).value_or("");
     }
     detail_size_ += fetched.access_acl.size() + fetched.symlink_target.size();
+    if (inode.xattr_bytes != 0 && inode.xattr_bytes <= kMaxAttachedXattrBytes &&
+        !caller_.is_old_release && is_permitted(inode, R_OK)) {
+      fetched.user_xattrs = read_user_xattrs(inode);
+    }
     return fetched;
+  }
+
+  std::vector<Xattr> read_user_xattrs(const Inode& inode) {
+    static_assert(kMaxAttachedXattrBytes <= kBlobPartSize, "each value must be one record");
+    std::vector<Xattr> xattrs;
+    reader_.scan_prefix(
+        make_key(inode.id, InodePart::xattr), [&](KeyParser key, std::string_view value) {
+          if (const std::string_view name = key.read_string(); name.starts_with("user.")) {
+            xattrs.push_back({std::string(name), std::string(value)});
+            detail_size_ += name.size() + value.size();
+          }
+          return true;
+        });
+    return xattrs;
   }
 
   bool add_extents(const Inode& file, FetchedInode& fetched) {
