@@ -10,8 +10,8 @@ and write, and each was a query to a master: 4,120 for a save of 4,096 writes.
 CTDB, with its cluster lock on the mount. Share modes in the masters were rejected: Samba 4.17 passes them to a filesystem only through a VFS module, which must be built for each
 release of Samba, and delete-on-close, the users and the public addresses would still need CTDB.
 
-CTDB alone is not enough. Samba keys its tables by `st_dev` and `st_ino`, and a FUSE mount gets any free device number. `fileid:algorithm = fsname` replaces that by a hash of the
-mount's source. `fsid` would need no equal paths, but FUSE reports zero, so the files of two volumes would be confused.
+CTDB alone is not enough. Samba keys its tables by `st_dev` and `st_ino`, and a FUSE mount gets any free device number. I added the module `fileid` for that, and the test
+still passed without it: `glusterfs_fuse` already replaces the number by a hash of the mount's source. Without both, the second exclusive open succeeds.
 
 ## A gateway that returns
 
@@ -29,7 +29,7 @@ A stopped mount still takes locks. Otherwise two gateways that were both cut off
 
 The first script replaced the mount in `monitor`. The tests with pauses found two faults. CTDB cancels that event when a recovery begins, once between the end of `smbd` and its start, so
 the gateway never served again. And a returning gateway counts as healthy, so it took its address, lost it at the next `monitor`, and took it again. The script now also runs in `recovered`,
-and continues from any state.
+and continues from any state. Without `--fail-stop`, the test with a partition reads the delayed write instead of the later save.
 
 ## The lock test
 

@@ -42,12 +42,20 @@ def write_files(root: Path, files: dict[str, str]) -> Path:
 
 
 @pytest.mark.parametrize(
-    "options", [["master-1"], ["cache-1", "--writable"]], ids=["strict", "lagging"]
+    "options",
+    [
+        ["master-1"],
+        ["cache-1", "--strict"],
+        ["cache-1", "--writable"],
+        ["master-1", "--writeback-metadata"],
+    ],
+    ids=["master", "windows", "lagging", "staging"],
 )
 def test_mount_finds_and_renames_any_spelling(cluster: Cluster, options: list[str]) -> None:
     top = cluster.mount_node(*options).path / "top"
     wait_until(top.exists, "the mount shows the directory")
-    assert not (top / "TEXTURES").exists()
+    for _ in range(100):  # In another directory, the kernel would now keep the absence.
+        assert not (top / "TEXTURES").exists()
     write_files(top, {"Textures/Décor.png": "old", "textures/DÉCOR.PNG": "new", "file": "text"})
     with expect_errno(errno.EEXIST):
         (top / "TEXTURES").mkdir()
