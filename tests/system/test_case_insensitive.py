@@ -66,6 +66,7 @@ def test_mount_finds_and_renames_any_spelling(cluster: Cluster, options: list[st
     os.rename(top / "file", top / "File")
     (top / "link").stat()
     os.rename(top / "LINK", top / "Other")  # The last lookup was of another spelling.
+    run_command("sync", top, top / "textures")  # Commits the staged changes.
     expected = {"TEXTURES": True, "TEXTURES/décor.PNG": "new", "File": "text", "Other": "text"}
     assert describe_tree(top) == describe_tree(cluster.mount_node().path / "top") == expected
 
