@@ -263,3 +263,20 @@ def test_confinement_starts_with_the_finalized_upgrade(start_cluster: ClusterFac
     assert (
         "confined to /projects/own" in run_with_config(config_path, "du", "/projects/other").stderr
     )
+
+
+@pytest.mark.parametrize("uid_range, expected_uid", [(None, 3000), ("2000-2999", 65534)])
+def test_confined_mount_with_writeback_metadata_loses_nothing(
+    cluster: Cluster, uid_range: str | None, expected_uid: int
+) -> None:
+    projects = create_projects(cluster)
+    options = [f"--uid-range={uid_range}"] if uid_range else []
+    config_path = issue_credential(cluster, "own", "--path=/projects/own", *options)
+    root = cluster.mount_node(None, "--writeback-metadata", config_path=config_path).path
+    script = """
+        cd "$0"; umask 0; mkdir tree
+        for name in $(seq 10 29); do echo data > tree/$name; done
+        rm tree/1?; mv tree published
+    """
+    run_command("setpriv", "--reuid=3000", "--clear-groups", "sh", "-ec", script, root)
+    assert [path.stat().st_uid for path in projects.glob("own/published/*")] == [expected_uid] * 10

@@ -138,7 +138,7 @@ Task<Status> StagingClient::wait_for_change(uint64_t number, Milestone milestone
       co_return make_error(ErrorCode::timeout, "no quorum has committed the earlier changes yet");
     }
   }
-  components_->view.require_txid(stream_.get_txid());
+  subtrees_.show_commits();
   co_return {};
 }
 

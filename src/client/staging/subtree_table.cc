@@ -46,6 +46,13 @@ Task<Status> SubtreeTable::wait_until_valid(const Subtree& subtree) {
       [&] { return is_valid(subtree) || subtree.state >= State::closed; });
 }
 
+void SubtreeTable::show_commits() {
+  const Txid txid = stream_.get_txid();
+  if (std::exchange(shown_txid_, txid) == txid) return;
+  components_.view.require_txid(txid);
+  if (StableView* stable = components_.view.get_stable_view()) stable->record_batches(txid);
+}
+
 Task<Result<SubtreeTable::Pointer>> SubtreeTable::adopt_directory(const Caller& caller,
                                                                   const Operation& change,
                                                                   InodeId base) {
@@ -148,7 +155,7 @@ Task<> SubtreeTable::close_subtree(Subtree& subtree) {
     co_await state_changed_.wait();
   }
   stream_.remove_root(subtree.root);
-  components_.view.require_txid(stream_.get_txid());
+  show_commits();
   if (!subtree.takes_only_removals) policy_.record_own_directory(subtree.root, runtime_.get_time());
   subtree.state = State::closed;
   ++closed_count_;

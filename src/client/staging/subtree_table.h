@@ -64,6 +64,10 @@ class SubtreeTable {
   // Waits until that is so, or it is closed. Fails with timeout.
   Task<Status> wait_until_valid(const Subtree& subtree);
 
+  // Makes the client's view show the committed changes. That must precede each use of the view for
+  // an inode that has been staged.
+  void show_commits();
+
   // Returns the subtree of the directory `base`, for which find_subtree has none. It acquires one
   // if the policy selects that for `change`. Fails with timeout, or returns null.
   Task<Result<Pointer>> adopt_directory(const Caller& caller, const Operation& change,
@@ -103,6 +107,7 @@ class SubtreeTable {
   const ExposeFunction expose_file_;
   absl::btree_map<InodeId, Pointer> subtrees_;  // By root.
   uint64_t closed_count_ = 0;
+  Txid shown_txid_ = 0;
   TaskScope tasks_;
 };
 

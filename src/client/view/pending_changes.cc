@@ -30,8 +30,8 @@ PendingChanges::Change::Change(PendingChanges& table, const Operation& operation
       add_location(change.source, Reach::all, resolve_name);
       add_location(change.destination, Reach::all, resolve_name);
     } else if constexpr (!kIsOneOf<T, RenewSession, AcquireLease, ReleaseLeases, RestoreLeases,
-                                   ConfirmContents, CheckConfirmations, SetLock, PinTree,
-                                   RenewPins>) {
+                                   ConfirmContents, CheckConfirmations, SetLock, PinTree, RenewPins,
+                                   AcquireSubtree, Batch>) {  // See StableView::record_batches.
       widen_reach(Reach::all);
     }
   };

@@ -192,6 +192,12 @@ void StableView::record_entries(const FetchedInode& directory, Txid txid) {
   cache_.add_details({&entries, 1});
 }
 
+void StableView::record_batches(Txid txid) {
+  own_txid_ = std::max(own_txid_, txid);
+  pending_changes_.distrust_all_names();
+  drop_all_own_versions();
+}
+
 Txid StableView::find_own_txid(InodeId inode) {
   const CachedInode* cached = cache_.peek_inode(inode);
   const OwnVersion* version = cached != nullptr ? find_own_version(cached->attributes) : nullptr;

@@ -84,6 +84,10 @@ class StableView {
   void record_version(const Attributes& attributes, Txid txid);
   void record_entries(const FetchedInode& directory, Txid txid);
 
+  // For the batches up to `txid`, which no Mutation tracks. Until then, the inodes that they change
+  // may have old versions.
+  void record_batches(Txid txid);
+
   // Returns the txid of the own change that made the cached version, or zero.
   Txid find_own_txid(InodeId inode);
 

@@ -105,6 +105,9 @@ OperationResult run_operation(const OperationContext& context,
       transaction.get_volume().semantics_version != acquire.semantics_version) {
     return ErrorCode::not_supported;
   }
+  // The holder does not predict how such a credential changes its callers.
+  if (context.caller.confinement && context.caller.confinement->has_uid_range())
+    return ErrorCode::not_supported;
   const Inode directory =
       QFS_TRY(resolve_location(transaction, context.caller, {acquire.directory}));
   if (!directory.is_directory()) return ErrorCode::not_directory;
