@@ -20,9 +20,12 @@ struct Extent {
 bool is_hole(const Buffer& prefix) { return prefix.view().starts_with('\0'); }
 
 Status check_location(const ChunkReference& chunk) {
-  const uint64_t segment_size = get_segment_size(chunk.id.segment);
-  if (chunk.id.offset % get_alignment(chunk.id.segment) == 0 && chunk.id.offset < segment_size &&
-      get_next_id(chunk).offset <= segment_size) {
+  const auto [segment, offset] = chunk.id;
+  const uint64_t generation = get_generation(chunk.id);
+  const uint64_t end = get_generation_end(segment, generation);
+  if (offset % get_alignment(segment) == 0 && generation < kMaxGenerationCount &&
+      offset >= get_generation_begin(generation) && offset < end &&
+      get_next_id(chunk).offset <= end) {
     return {};
   }
   return make_error(ErrorCode::invalid_argument, "invalid chunk location: {} stored_size={}",

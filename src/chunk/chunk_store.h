@@ -54,6 +54,7 @@ class ChunkStore : public ChunkSource {
   Task<bool> has_header(ChunkReference chunk);
 
   SegmentFiles& get_files() { return files_; }
+  const SegmentFiles& get_files() const { return files_; }
 
  private:
   Task<Result<Buffer>> read_prefix(const ChunkReference& chunk);

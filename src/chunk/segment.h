@@ -1,6 +1,9 @@
 // A segment is a sparse file in which each chunk lies at the offset of its ID. There are two kinds:
 // - aligned: each chunk starts a disk block, and I/O is direct. For large chunks.
 // - packed: chunks are contiguous, and I/O is buffered. For small chunks.
+//
+// An aligned segment that is mostly freed can be reopened. Each such generation takes the next
+// kAlignedSegmentSize bytes of the file, so no chunk ID is reused. See journal/segment-reuse.md.
 #pragma once
 
 #include "protocol/file_types.h"
@@ -10,6 +13,7 @@ namespace quorumfs::chunk {
 constexpr uint64_t kAlignedSegmentBit = uint64_t{1} << 63;
 constexpr uint64_t kAlignedSegmentSize = 256 * kMiB;
 constexpr uint64_t kPackedSegmentSize = 64 * kMiB;
+constexpr uint64_t kMaxGenerationCount = 256;
 
 constexpr bool is_aligned_segment(SegmentId id) {
   return (to_underlying(id) & kAlignedSegmentBit) != 0;
@@ -17,6 +21,19 @@ constexpr bool is_aligned_segment(SegmentId id) {
 
 constexpr uint64_t get_segment_size(SegmentId id) {
   return is_aligned_segment(id) ? kAlignedSegmentSize : kPackedSegmentSize;
+}
+
+constexpr uint64_t get_generation(ChunkId id) {
+  return is_aligned_segment(id.segment) ? id.offset / kAlignedSegmentSize : 0;
+}
+
+// The first block of a generation has the second stamp of the previous one.
+constexpr uint64_t get_generation_begin(uint64_t generation) {
+  return generation == 0 ? 0 : generation * kAlignedSegmentSize + kDiskBlockSize;
+}
+
+constexpr uint64_t get_generation_end(SegmentId id, uint64_t generation) {
+  return (generation + 1) * get_segment_size(id);
 }
 
 constexpr uint64_t get_alignment(SegmentId id) {

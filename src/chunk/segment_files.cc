@@ -1,7 +1,6 @@
 #include "chunk/segment_files.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/numbers.h>
 
 #include "base/log.h"
 #include "base/task_scope.h"
@@ -10,12 +9,6 @@
 
 namespace quorumfs::chunk {
 namespace {
-
-constexpr size_t kConcurrentStampReadCount = 32;
-
-// A file whose inode is damaged can be neither removed nor renamed, so its successor has this
-// suffix.
-constexpr std::string_view kReplacementSuffix = ".replacement";
 
 // Nothing is overwritten or replaced because of an error that lasts for less time.
 constexpr Duration kTransientErrorDuration = 3s;
@@ -35,9 +28,6 @@ auto retry_transient_errors(Runtime& runtime, Operation operation) -> decltype(o
   }
 }
 
-// A power loss or a restore from a backup can leave several files of one segment. The first counts.
-constexpr std::array kLayouts{SegmentLayout::framed, SegmentLayout::bare, SegmentLayout::compacted};
-
 Task<Result<Buffer>> read_bytes(File& file, FileRange range, uint64_t alignment) {
   const uint64_t prefix_size = range.offset % alignment;
   const Buffer data = QFS_CO_TRY(co_await file.read(range.offset - prefix_size,
@@ -46,88 +36,7 @@ Task<Result<Buffer>> read_bytes(File& file, FileRange range, uint64_t alignment)
   co_return data.slice(prefix_size, range.size);
 }
 
-std::string_view get_name_suffix(SegmentLayout layout) {
-  if (layout == SegmentLayout::compacted) return ".compacted.segment";
-  return layout == SegmentLayout::framed ? ".segment" : "";
-}
-
 }  // namespace
-
-std::string get_segment_path(std::string_view directory, SegmentId id, SegmentLayout layout) {
-  return fmt::format("{}/{:016x}{}", directory, to_underlying(id), get_name_suffix(layout));
-}
-
-Task<Result<absl::btree_set<SegmentId>>> list_segment_ids(Disk& disk, std::string directory,
-                                                          SegmentLayout layout) {
-  const auto names = QFS_CO_TRY(co_await disk.list_directory(directory));
-  absl::btree_set<SegmentId> ids;
-  for (std::string_view name : names) {
-    while (name.ends_with(kReplacementSuffix)) name.remove_suffix(kReplacementSuffix.size());
-    uint64_t id = 0;
-    if (absl::SimpleHexAtoi(std::string(name.substr(0, name.find('.'))), &id) &&
-        get_segment_path(directory, SegmentId{id}, layout) ==
-            fmt::format("{}/{}", directory, name)) {
-      ids.insert(SegmentId{id});
-    }
-  }
-  co_return ids;
-}
-
-Task<Status> SegmentFiles::load_segments() {
-  const auto names = QFS_CO_TRY(co_await disk_.list_directory(directory_));
-  for (std::string_view name : names) {
-    while (name.ends_with(kReplacementSuffix)) {
-      name.remove_suffix(kReplacementSuffix.size());
-      replaced_paths_.insert(fmt::format("{}/{}", directory_, name));
-    }
-  }
-  std::vector<SegmentId> ids;
-  for (const SegmentLayout layout : kLayouts) {
-    const auto listed_ids = QFS_CO_TRY(co_await list_segment_ids(disk_, directory_, layout));
-    for (const SegmentId id : listed_ids) {
-      if (segments_.try_emplace(id, Segment{layout}).second) ids.push_back(id);
-    }
-  }
-  if (layout_ == SegmentLayout::bare) co_return {};
-  const auto load_stamps = [&](size_t first_index) -> Task<Status> {
-    for (size_t index = first_index; index < ids.size(); index += kConcurrentStampReadCount) {
-      const auto opened = co_await open_uncached_file(ids[index]);
-      if (opened.has_error(ErrorCode::not_found)) continue;
-      if (opened.has_error(ErrorCode::io_error)) {
-        QFS_LOG(warning, "a segment file counts as empty: {}", opened.error());
-        continue;
-      }
-      QFS_CO_TRY(opened);
-      const auto stamp = co_await read_segment_stamp(*opened->file, ids[index], opened->layout);
-      Segment& segment = segments_.at(ids[index]);
-      segment.stamp = stamp;
-      // A file that is not final may have received chunks after its last stamp.
-      if (opened->layout == SegmentLayout::bare && stamp &&
-          (stamp->is_provisional || stamp->txid != SegmentStamp::kFinalTxid)) {
-        segment.is_modified = true;
-        segment.provisional_txid = std::exchange(segment.stamp->txid, 0);
-      }
-    }
-    co_return {};
-  };
-  std::vector<Task<Status>> readers;
-  readers.reserve(kConcurrentStampReadCount);
-  for (size_t index = 0; index < kConcurrentStampReadCount; ++index) {
-    readers.push_back(load_stamps(index));
-  }
-  co_return co_await run_concurrently(std::move(readers));
-}
-
-std::string SegmentFiles::get_path(SegmentId id) const {
-  const auto segment = segments_.find(id);
-  return get_path(id, segment == segments_.end() ? layout_ : segment->second.layout);
-}
-
-std::string SegmentFiles::get_path(SegmentId id, SegmentLayout layout) const {
-  std::string path = get_segment_path(directory_, id, layout);
-  while (replaced_paths_.contains(path)) path += kReplacementSuffix;
-  return path;
-}
 
 Task<> SegmentFiles::check_stamps(std::span<const SegmentId> ids) {
   const auto check_some_stamps = [&](size_t first_index) -> Task<> {
@@ -153,6 +62,10 @@ Task<Status> SegmentFiles::write_stamp(SegmentId id, SegmentStamp stamp, uint64_
   if (loss_count_ != loss_count) co_return ErrorCode::retry;
   stamp.is_provisional =
       layout == SegmentLayout::bare && segments_.contains(id) && segments_.at(id).is_modified;
+  // After a restart, the caller's tree may be older than the chunks that the stamp covers.
+  if (segments_.contains(id) && segments_.at(id).stamp) {
+    stamp.generation = std::max(stamp.generation, segments_.at(id).stamp->generation);
+  }
   QFS_CO_TRY(co_await write_segment_stamp(*file, id, layout, stamp));
   co_await sync_segment(id);
   if (loss_count_ != loss_count) co_return ErrorCode::retry;
@@ -262,7 +175,18 @@ Task<Status> SegmentFiles::punch_hole(ChunkId begin, uint64_t size) {
     const uint64_t end = align_down(moved.offset + moved.size, kDiskBlockSize);
     if (offset < end) QFS_CO_TRY(co_await opened.file->punch_hole(offset, end - offset));
   }
-  co_return co_await opened.file->punch_hole(get_data_offset(opened.layout) + begin.offset, size);
+  // The blocks of the stamps between the generations stay.
+  for (const uint64_t end = begin.offset + size; begin.offset < end;) {
+    const uint64_t generation = get_generation(begin);
+    const uint64_t offset = std::max(begin.offset, get_generation_begin(generation));
+    begin.offset = is_aligned_segment(begin.segment)
+                       ? std::min(end, get_generation_end(begin.segment, generation))
+                       : end;
+    if (offset >= begin.offset) continue;
+    QFS_CO_TRY(co_await opened.file->punch_hole(get_data_offset(opened.layout) + offset,
+                                                begin.offset - offset));
+  }
+  co_return {};
 }
 
 Task<Status> SegmentFiles::remove_segment(SegmentId id) {
@@ -272,15 +196,7 @@ Task<Status> SegmentFiles::remove_segment(SegmentId id) {
   if (segments_.erase(id) == 0) co_return {};
   // The blocks are freed when the last descriptor closes, so close ours first.
   close_file(id);
-  for (const SegmentLayout layout : kLayouts) {
-    std::string path = get_segment_path(directory_, id, layout);
-    for (; replaced_paths_.contains(path); path += kReplacementSuffix) {
-      std::ignore = co_await disk_.remove_file(path);
-    }
-    const Status status = co_await disk_.remove_file(path);
-    if (!status.has_error(ErrorCode::not_found)) QFS_CO_TRY(status);
-  }
-  co_return {};
+  co_return co_await remove_files(id);
 }
 
 void SegmentFiles::set_reserved_sizes(ReservedSizes sizes) {
@@ -293,6 +209,7 @@ void SegmentFiles::close_file(SegmentId id) {
   segment->open_file = {};
   segment->map.reset();
   segment->access = Access::none;
+  segment->sized_generation = 0;
 }
 
 std::shared_ptr<SegmentFiles::ActiveSegment> SegmentFiles::acquire_segment(SegmentId id) {
@@ -352,6 +269,7 @@ Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_uncached_file(SegmentId 
 // Requires `name_mutex`.
 Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_existing_file(SegmentId id,
                                                                       bool is_direct) {
+  QFS_CO_TRY(co_await load_stamp(id));
   if (!segments_.contains(id)) co_return ErrorCode::not_found;
   auto file = co_await disk_.open_file(get_path(id), {.direct = is_direct});
   if (file) {
@@ -373,12 +291,26 @@ Task<Result<SegmentFiles::OpenFile>> SegmentFiles::open_existing_file(SegmentId 
 Task<Result<SegmentFiles::OpenFile>> SegmentFiles::create_file(SegmentId id) {
   auto file = QFS_CO_TRY(
       co_await disk_.open_file(get_path(id), {.create = true, .direct = is_aligned_segment(id)}));
-  Segment segment{.layout = layout_, .is_new = true};
+  Segment segment{.layout = layout_, .is_stamp_loaded = true, .is_new = true};
   if (layout_ == SegmentLayout::framed) {
     QFS_CO_TRY(co_await write_segment_stamp(*file, id, layout_, segment.stamp.emplace()));
   }
   segments_[id] = segment;
   co_return OpenFile{std::move(file), layout_};
+}
+
+// Has the same purpose. Unlike a late truncation, a late write of this block cannot cut off chunks.
+Task<Status> SegmentFiles::extend_file(SegmentId id, const OpenFile& opened, uint64_t generation) {
+  const auto segment = acquire_segment(id);
+  const auto lock = co_await segment->stamp_mutex.acquire();
+  const uint64_t offset = list_stamp_offsets(id, opened.layout, generation).back();
+  if (segment->sized_generation >= generation ||
+      QFS_CO_TRY(co_await opened.file->get_size()) > offset) {
+    co_return {};
+  }
+  Buffer block = Buffer::allocate_aligned(kDiskBlockSize);
+  std::fill_n(block.mutable_data(), block.size(), 0);
+  co_return co_await opened.file->write(offset, {block});
 }
 
 // Requires `stamp_mutex`.
@@ -422,6 +354,10 @@ Task<Status> SegmentFiles::write_to_file(ChunkId begin, BufferChain data) {
   const absl::Cleanup finish_write = [&] { ++segment->finished_write_count; };
   const OpenFile opened = QFS_CO_TRY(co_await open_file(begin.segment, Access::write));
   if (segments_.contains(begin.segment)) segments_.at(begin.segment).is_modified = true;
+  if (const uint64_t generation = get_generation(begin); generation > segment->sized_generation) {
+    QFS_CO_TRY(co_await extend_file(begin.segment, opened, generation));
+    segment->sized_generation = std::max(segment->sized_generation, generation);
+  }
   FileRange written{get_data_offset(opened.layout) + begin.offset, get_total_size(data)};
   Status status;
   if (const SegmentMap* map = co_await load_map(begin.segment, opened)) {

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/semaphore.h"
+#include "base/task_scope.h"
 #include "chunk/segment_map.h"
 #include "chunk/segment_stamp.h"
 #include "chunk/space_budget.h"
@@ -34,19 +35,22 @@ class SegmentFiles {
 
   struct Segment {
     SegmentLayout layout = SegmentLayout::framed;
-    std::optional<SegmentStamp> stamp;
+    bool is_stamp_loaded = false;
     bool is_map_lost = false;   // The last read of a compacted file's map found no valid copy.
     bool is_modified = false;   // It may have received chunks since directory version 2.
     bool is_new = false;        // This process has created it.
-    Txid provisional_txid = 0;  // Of the stamp that load_segments has disregarded.
+    Txid provisional_txid = 0;  // Of the stamp that load_stamp has disregarded.
+    std::optional<SegmentStamp> stamp;
   };
 
   // `layout` is that of new files. With `bare`, no stamp is read or written.
   SegmentFiles(Runtime& runtime, Disk& disk, std::string directory, SegmentLayout layout)
       : runtime_(runtime), disk_(disk), directory_(std::move(directory)), layout_(layout) {}
 
-  // Finds the existing files and reads their stamps. Call it first.
+  // Finds the existing files. Call it first. If their stamps take long to read, it returns without
+  // some of them, but never without that of a bare file. Any use of a file loads its stamp first.
   Task<Status> load_segments();
+  Task<> wait_for_stamps();
   const absl::btree_map<SegmentId, Segment>& get_segments() const { return segments_; }
   std::string get_path(SegmentId id) const;
 
@@ -108,6 +112,8 @@ class SegmentFiles {
   void close_file(SegmentId id);
 
  private:
+  static constexpr size_t kConcurrentStampReadCount = 32;
+
   // Each includes the ones before it.
   enum class Access : uint8_t { none, read, sync, write };
 
@@ -124,6 +130,7 @@ class SegmentFiles {
     Access access = Access::none;
     CachedMap map;
     bool has_bad_blocks = false;
+    uint64_t sized_generation = 0;  // `open_file` is long enough for it.
     uint64_t last_use_number = 0;
     uint64_t started_write_count = 0;
     uint64_t finished_write_count = 0;
@@ -137,6 +144,11 @@ class SegmentFiles {
   std::shared_ptr<ActiveSegment> acquire_segment(SegmentId id);
   std::string get_path(SegmentId id, SegmentLayout layout) const;
   void close_idle_files();
+  Task<Status> load_stamps(std::vector<SegmentId> ids);
+  Task<> load_remaining_stamps(std::vector<SegmentId> ids);
+  Task<Status> load_stamp(SegmentId id);
+  Task<Status> remove_files(SegmentId id);
+  Task<Status> extend_file(SegmentId id, const OpenFile& opened, uint64_t generation);
   Task<Result<OpenFile>> open_file(SegmentId id, Access access);
   Task<Result<OpenFile>> open_uncached_file(SegmentId id);
   Task<Result<OpenFile>> open_existing_file(SegmentId id, bool is_direct);
@@ -165,6 +177,11 @@ class SegmentFiles {
   uint64_t use_count_ = 0;
   ReservedSizes reserved_sizes_;
   SpaceBudget space_budget_{disk_};
+  bool is_loading_stamps_ = false;
+  bool is_start_waiting_ = false;
+  Status load_status_;
+  Notifier stamps_loaded_;
+  TaskScope tasks_;
 };
 
 }  // namespace quorumfs::chunk

@@ -10,6 +10,7 @@ namespace quorumfs::chunk {
 namespace {
 
 static_assert(get_data_offset(SegmentLayout::compacted) == SegmentMap::kUnmovedDataOffset);
+static_assert(kMaxGenerationCount - 1 <= UINT8_MAX);
 
 struct StampPayload {
   static constexpr size_t kMinFieldCount = 3;
@@ -18,6 +19,7 @@ struct StampPayload {
   Txid txid = 0;
   VolumeId volume{};
   bool is_provisional = false;
+  uint8_t generation = 0;
 };
 
 Task<Result<StampPayload>> read_payload(File& file, uint64_t offset) {
@@ -28,34 +30,38 @@ Task<Result<StampPayload>> read_payload(File& file, uint64_t offset) {
 
 }  // namespace
 
-std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout) {
+std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout, uint64_t generation) {
   if (layout == SegmentLayout::compacted) return {0, SegmentMap::kEndOffset};
-  const uint64_t end_offset = get_data_offset(layout) + get_segment_size(id);
-  if (layout == SegmentLayout::bare) return {end_offset};
-  return {0, end_offset};
+  if (layout == SegmentLayout::bare) return {get_segment_size(id)};
+  return {0, get_data_offset(layout) + get_generation_end(id, generation)};
 }
 
 Task<std::optional<SegmentStamp>> read_segment_stamp(File& file, SegmentId id,
                                                      SegmentLayout layout) {
   std::optional<SegmentStamp> lowest;
-  for (const uint64_t offset : list_stamp_offsets(id, layout)) {
-    const Result<StampPayload> payload = co_await read_payload(file, offset);
+  std::vector<uint64_t> offsets = list_stamp_offsets(id, layout);
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    const Result<StampPayload> payload = co_await read_payload(file, offsets[index]);
     if (!payload || payload->segment != id) co_return std::nullopt;
     if (!lowest || payload->txid < lowest->txid) {
-      lowest = {payload->txid, payload->volume, payload->is_provisional};
+      lowest = {payload->txid, payload->volume, payload->is_provisional, payload->generation};
     }
+    offsets = list_stamp_offsets(id, layout, payload->generation);
   }
   co_return lowest;
 }
 
 Task<Status> write_segment_stamp(File& file, SegmentId id, SegmentLayout layout,
                                  SegmentStamp stamp) {
-  const Buffer record = encode_state_record(
-      encode_to_buffer(StampPayload{id, stamp.txid, stamp.volume, stamp.is_provisional}));
+  const Buffer record = encode_state_record(encode_to_buffer(
+      StampPayload{id, stamp.txid, stamp.volume, stamp.is_provisional, stamp.generation}));
   Buffer block = Buffer::allocate_aligned(kDiskBlockSize);
   std::fill_n(block.mutable_data(), block.size(), 0);
   record.view().copy(block.mutable_data(), block.size());
-  for (const uint64_t offset : list_stamp_offsets(id, layout)) {
+  std::vector<uint64_t> offsets = list_stamp_offsets(id, layout, stamp.generation);
+  // The second may need a new block, and a full disk must then leave the earlier pair valid.
+  if (stamp.generation > 0) std::ranges::reverse(offsets);
+  for (const uint64_t offset : offsets) {
     QFS_CO_TRY(co_await file.write(offset, {block}));
   }
   co_return {};

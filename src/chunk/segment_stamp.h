@@ -26,6 +26,7 @@ struct SegmentStamp {
   // Chunks were added to this bare file, so a torn copy of it may have the stamp and lack them.
   // Only the process that wrote the stamp may rely on `txid`.
   bool is_provisional = false;
+  uint8_t generation = 0;  // The second stamp follows it. It covers no chunk of a later one.
 };
 
 enum class SegmentLayout : uint8_t {
@@ -39,7 +40,8 @@ constexpr uint64_t get_data_offset(SegmentLayout layout) {
   return layout == SegmentLayout::bare ? 0 : kDiskBlockSize;
 }
 
-std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout);
+std::vector<uint64_t> list_stamp_offsets(SegmentId id, SegmentLayout layout,
+                                         uint64_t generation = 0);
 
 // Returns nullopt if a copy is absent, damaged, unreadable or of another segment.
 Task<std::optional<SegmentStamp>> read_segment_stamp(File& file, SegmentId id,

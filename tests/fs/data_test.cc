@@ -1,4 +1,5 @@
 #include "chunk/chunk_codec.h"
+#include "chunk/segment.h"
 #include "fs/schema/chunk_table.h"
 #include "fs/schema/reader.h"
 #include "test_volume.h"
@@ -145,6 +146,42 @@ TEST_F(DataTest, StoredChunkNeedsTheCurrentEpochAndAnOpenSegment) {
   EXPECT_OUTCOME(retry, send_write(sealed_segment, 2));
   EXPECT_OUTCOME(success, send_write(open_segment, 2));
   EXPECT_TRUE(read_file(file) == data);
+}
+
+TEST_F(DataTest, ReopenedSegmentTakesOnlyChunksOfItsNewGeneration) {
+  const InodeId file = create_file("file");
+  const Buffer encoded = chunk::encode_chunk(make_random_bytes(100'000));
+  const SegmentId segment{UINT64_MAX};
+  apply_commands({}, consensus::Membership{.epoch = 2});
+  const auto write_chunk = [&](uint64_t generation, uint64_t index) {
+    ClientMutation write = make_mutation(root, operation::Write{{file}, index * kMiB});
+    ChunkReference chunk = chunk::describe_chunk(encoded.view()).value();
+    chunk.id = {segment, chunk::get_generation_begin(generation) + index * kMiB};
+    chunks[chunk.id] = encoded;
+    write.data = StoredChunk{chunk, 2};
+    return apply_command(write);
+  };
+  const auto read_segment = [&] {
+    return read_records([&](auto& source) { return find_segment(source, segment); })->record;
+  };
+  EXPECT_OUTCOME(success, write_chunk(0, 0));
+  apply_commands({ReopenSegment{segment, 1, 5}, SealSegment{segment}, ReopenSegment{segment, 2, 6},
+                  ReopenSegment{segment, 1, 7}, ReopenSegment{segment, 1, 8}});
+  EXPECT_EQ(read_segment().token, 7U);
+  EXPECT_OUTCOME(retry, write_chunk(0, 1));
+  EXPECT_OUTCOME(success, write_chunk(1, 1));
+
+  // A node may be removing the file of an empty segment.
+  EXPECT_OUTCOME(success, apply_command(make_mutation(
+                              root, operation::SetAttributes{.location = {file}, .size = 0})));
+  apply_commands(
+      {SealSegment{segment}, ReopenSegment{segment, 2, 9}, ReopenSegment{segment, 1, 9}});
+  EXPECT_TRUE(read_segment().is_sealed);
+  EXPECT_OUTCOME(retry, write_chunk(2, 2));
+  EXPECT_TRUE(read_records([](auto& source) {
+                return Result<bool>(
+                    Reader(source).list_values<SegmentRecord>(KeySpace::segment).empty());
+              }).value());
 }
 
 TEST_F(DataTest, FullEmbeddedSegmentIsSealed) {

@@ -131,6 +131,11 @@ struct CommandRunner {
     return make_result();
   }
 
+  OperationResult operator()(const ReopenSegment& command) const {
+    reopen_segment(transaction, command);
+    return make_result();
+  }
+
   OperationResult operator()(const ExpireLeases& expiry) const {
     expire_leases(transaction, expiry);
     return make_result();

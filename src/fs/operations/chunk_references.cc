@@ -1,5 +1,7 @@
 #include "fs/operations/chunk_references.h"
 
+#include "chunk/segment.h"
+
 namespace quorumfs::fs {
 namespace {
 
@@ -28,7 +30,20 @@ struct DeadChunkRange {
 };
 
 SegmentRecord read_segment(Reader& reader, SegmentId id) {
-  return reader.find_value<SegmentRecord>(Key(KeySpace::segment, id)).value_or(SegmentRecord{id});
+  if (const auto record = reader.find_value<SegmentRecord>(Key(KeySpace::segment, id))) {
+    return *record;
+  }
+  return {id, !is_embedded_segment(id) && reader.has_record(Key(KeySpace::empty_segment, id))};
+}
+
+void put_segment(Transaction& transaction, const SegmentRecord& segment) {
+  const Key key(KeySpace::segment, segment.id);
+  if (!segment.is_sealed || segment.chunk_count > 0 || is_embedded_segment(segment.id) ||
+      !transaction.has_semantics(4)) {
+    return transaction.put_value(key, segment);
+  }
+  if (transaction.has_record(key)) transaction.erase_record(key);
+  transaction.put_key(Key(KeySpace::empty_segment, segment.id));
 }
 
 // Accounts in its segment for a chunk that was added (+1) or freed (-1).
@@ -37,7 +52,10 @@ void count_chunk(Transaction& transaction, const ChunkReference& chunk, int64_t 
   segment.chunk_count += change;
   segment.stored_bytes += change * chunk.stored_size;
   segment.end_offset = std::max(segment.end_offset, chunk.id.offset + chunk.stored_size);
-  transaction.put_value(Key(KeySpace::segment, segment.id), segment);
+  if (change > 0 && !is_embedded_segment(segment.id) && transaction.has_semantics(4)) {
+    segment.last_birth_txid = transaction.get_txid();
+  }
+  put_segment(transaction, segment);
 }
 
 Key make_chunk_key(ChunkId id) { return Key(KeySpace::chunk, id.segment, id.offset); }
@@ -161,13 +179,25 @@ ChunkReference embed_chunk(Transaction& transaction, ChunkReference chunk, const
 Status check_stored_chunk(Transaction& transaction, const StoredChunk& stored) {
   // A master that acknowledged the chunk in another epoch may have lost its disk since.
   if (stored.membership_epoch != transaction.get_volume().membership_epoch) return ErrorCode::retry;
-  return read_segment(transaction, stored.chunk.id.segment).is_sealed ? ErrorCode::retry : Status();
+  const SegmentRecord segment = read_segment(transaction, stored.chunk.id.segment);
+  const bool is_closed = chunk::get_generation(stored.chunk.id) < segment.generation;
+  return segment.is_sealed || is_closed ? ErrorCode::retry : Status();
 }
 
 void seal_segment(Transaction& transaction, SegmentId segment) {
   SegmentRecord record = read_segment(transaction, segment);
   if (std::exchange(record.is_sealed, true)) return;
-  transaction.put_value(Key(KeySpace::segment, segment), record);
+  record.token = 0;
+  put_segment(transaction, record);
+}
+
+void reopen_segment(Transaction& transaction, const ReopenSegment& command) {
+  SegmentRecord record = read_segment(transaction, command.segment);
+  if (!record.can_reopen() || command.generation != record.generation + 1) return;
+  record.is_sealed = false;
+  record.generation = command.generation;
+  record.token = command.token;
+  put_segment(transaction, record);
 }
 
 void add_chunk_reference(Transaction& transaction, const ChunkUser& user) {

@@ -32,6 +32,7 @@ ChunkReference embed_chunk(Transaction& transaction, ChunkReference chunk, const
 Status check_stored_chunk(Transaction& transaction, const StoredChunk& stored);
 
 void seal_segment(Transaction& transaction, SegmentId segment);
+void reopen_segment(Transaction& transaction, const ReopenSegment& command);
 
 // Adds a new chunk to the table, and revives a dead one.
 void add_chunk_reference(Transaction& transaction, const ChunkUser& user);

@@ -1,9 +1,16 @@
 #include "fs/schema/chunk_table.h"
 
 #include "base/codec.h"
+#include "chunk/segment.h"
 #include "fs/schema/key.h"
 
 namespace quorumfs::fs {
+
+bool SegmentRecord::can_reopen() const {
+  // The files of a segment without `last_birth_txid` may have final stamps.
+  return is_sealed && chunk_count > 0 && last_birth_txid > 0 &&
+         generation + 1 < chunk::kMaxGenerationCount;
+}
 
 btree::KeyRange get_chunk_key_range() { return make_key_range(KeySpace::chunk, KeySpace::chunk); }
 
@@ -34,6 +41,26 @@ Result<ChunkRecord> decode_chunk_record(std::string_view key, std::string_view v
 
 Result<SegmentRecord> decode_segment_record(std::string_view value) {
   return decode<SegmentRecord>(value);
+}
+
+Result<SegmentState> find_segment(btree::RecordSource& source, SegmentId id) {
+  if (const auto view = source.find_record(Key(KeySpace::segment, id))) {
+    return SegmentState{QFS_TRY(decode_segment_record(view->value)), view->txid};
+  }
+  const auto view = source.find_record(Key(KeySpace::empty_segment, id));
+  return SegmentState{{.id = id, .is_sealed = view.has_value()}, view ? view->txid : 0};
+}
+
+Result<std::vector<SegmentState>> list_changed_segments(const btree::ChangeSet& changes) {
+  std::vector<SegmentState> segments;
+  for (const auto& [key, value] : select_changes(changes, KeySpace::segment)) {
+    if (value) segments.push_back({QFS_TRY(decode_segment_record(*value)), changes.txid});
+  }
+  for (const auto& [key, value] : select_changes(changes, KeySpace::empty_segment)) {
+    const auto id = parse_key(key).read_integer<SegmentId>();
+    segments.push_back({{.id = id, .is_sealed = true}, changes.txid});
+  }
+  return segments;
 }
 
 Result<std::optional<ChunkRecord>> find_chunk(btree::RecordSource& source, ChunkId id) {

@@ -25,14 +25,25 @@ struct ChunkRecord {
   uint64_t overlap_size = 0;
 };
 
-// Exists from a segment's first chunk or its sealing, and is never removed. It is rewritten by each
-// transaction that adds or frees one of its chunks.
+// Exists from a segment's first chunk or its sealing. It is rewritten by each transaction that adds
+// or frees one of its chunks. From semantics version 4 on, a mere key replaces the record of a
+// master's segment that is sealed and empty, so that a start need not read it.
 struct SegmentRecord {
+  static constexpr size_t kMinFieldCount = 5;
+
+  // Whether a ReopenSegment of the next generation would succeed.
+  bool can_reopen() const;
+
   SegmentId id{};
   bool is_sealed = false;  // All bytes outside the listed chunks are garbage.
   uint64_t chunk_count = 0;
   uint64_t stored_bytes = 0;  // Of the listed chunks.
   uint64_t end_offset = 0;    // The highest end of any chunk that it ever listed.
+
+  // The rest is for the segments of masters, from semantics version 4 on.
+  Txid last_birth_txid = 0;
+  uint64_t generation = 0;  // The earlier ones are sealed.
+  uint64_t token = 0;       // Of the ReopenSegment that began the generation, until it is sealed.
 };
 
 // Chunk keys sort like their IDs, and so do segment keys.
@@ -43,6 +54,21 @@ std::string encode_segment_key(SegmentId id);
 Result<ChunkId> decode_chunk_key(std::string_view key);
 Result<ChunkRecord> decode_chunk_record(std::string_view key, std::string_view value);
 Result<SegmentRecord> decode_segment_record(std::string_view value);
+
+struct SegmentState {
+  // Returns a txid at or after the birth of each chunk.
+  Txid get_birth_bound() const {
+    return record.last_birth_txid == 0 ? change_txid : record.last_birth_txid;
+  }
+
+  SegmentRecord record;  // Unsealed and empty if the tree has none.
+  Txid change_txid = 0;
+};
+
+Result<SegmentState> find_segment(btree::RecordSource& source, SegmentId id);
+
+// Returns the new state of each segment that `changes` has written.
+Result<std::vector<SegmentState>> list_changed_segments(const btree::ChangeSet& changes);
 
 Result<std::optional<ChunkRecord>> find_chunk(btree::RecordSource& source, ChunkId id);
 

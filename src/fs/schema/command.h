@@ -124,9 +124,17 @@ struct UpdateWindowNode {
   WindowNodeRecord record;
 };
 
+// Lets the master that chose `token` name chunks in `generation`, if that is the next one of a
+// segment that can be reopened. From semantics version 4 on.
+struct ReopenSegment {
+  SegmentId segment{};
+  uint64_t generation = 0;
+  uint64_t token = 0;
+};
+
 using CommandBody = std::variant<ClientMutation, SealSegment, ExpireLeases, ExpireSession,
                                  SetCapacity, RunFollowUp, RaiseSemanticsVersion, RunSnapshotAction,
-                                 CompactChunk, ReleaseClaims, UpdateWindowNode>;
+                                 CompactChunk, ReleaseClaims, UpdateWindowNode, ReopenSegment>;
 
 struct Command {
   uint64_t tag = 0;  // Returned with the result, so that the proposer can recognize it.

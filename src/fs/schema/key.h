@@ -44,6 +44,7 @@ enum class KeySpace : uint8_t {
   sparse_chunk,    // txid from which a snapshot defers its compaction, segment, offset
   pin,             // PinPart, ...
   term_start,      // complement of the txid -> consensus::LogPosition
+  empty_segment,   // segment: it is sealed, and has neither chunks nor a SegmentRecord
 };
 
 enum class InodePart : uint8_t {

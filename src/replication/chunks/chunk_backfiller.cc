@@ -56,14 +56,16 @@ void ChunkBackfiller::Round::set_segment_backlog(SegmentId id, Backlog part) {
   backlog = backlog - std::exchange(segments[id], part) + part;
 }
 
-ChunkBackfiller::ChunkBackfiller(Runtime& runtime, Parts parts, std::function<bool()> is_live)
+ChunkBackfiller::ChunkBackfiller(Runtime& runtime, Parts parts, std::function<bool()> is_live,
+                                 OnSegmentFound on_segment_found)
     : runtime_(runtime),
       table_(parts.table),
       store_(parts.store),
       inventory_(parts.inventory),
       restorer_(parts.restorer),
       copy_counter_(parts.copy_counter),
-      is_live_(std::move(is_live)) {}
+      is_live_(std::move(is_live)),
+      on_segment_found_(std::move(on_segment_found)) {}
 
 void ChunkBackfiller::start_backfill() {
   liveness_check_time_ = runtime_.get_time();
@@ -219,6 +221,7 @@ Task<> ChunkBackfiller::wait_for_pushes(Records& records) {
 
 // A gap is measured as soon as it occurs, even if an earlier one will take hours.
 Task<> ChunkBackfiller::run_diffs() {
+  co_await store_.get_files().wait_for_stamps();
   while (true) {
     while (!new_gap_) co_await gap_added_.wait();
     diffed_gap_ = std::exchange(new_gap_, {});
@@ -246,8 +249,11 @@ Task<Status> ChunkBackfiller::find_unexamined_segments(Round& round) {
   for (std::optional<std::string> key = fs::get_segment_key_range().begin; key;) {
     auto changed = QFS_CO_TRY(co_await table_.diff_segments(round.txids.base, *key));
     key = std::move(changed.resume_key);
-    for (const auto& [segment, change_txid] : changed.segments) {
+    for (const fs::SegmentState& state : changed.segments) {
+      const fs::SegmentRecord& segment = state.record;
+      const Txid change_txid = state.get_birth_bound();
       if (segment.chunk_count == 0) continue;
+      on_segment_found_(segment);
       const Txid base_txid = std::max(round.txids.base, inventory_.get_examined_txid(segment.id));
       Backlog part;
       if (base_txid == 0 && !store_.get_files().get_segments().contains(segment.id)) {

@@ -31,8 +31,12 @@ class ChunkBackfiller {
     ChunkCopyCounter& copy_counter;
   };
 
+  // Called for each segment with chunks that a diff finds. The record may be outdated.
+  using OnSegmentFound = std::function<void(const fs::SegmentRecord&)>;
+
   // See ChunkOptions for `is_live`.
-  ChunkBackfiller(Runtime& runtime, Parts parts, std::function<bool()> is_live);
+  ChunkBackfiller(Runtime& runtime, Parts parts, std::function<bool()> is_live,
+                  OnSegmentFound on_segment_found);
 
   // Call it once the inventory is open.
   void start_backfill();
@@ -104,6 +108,7 @@ class ChunkBackfiller {
   ChunkRestorer& restorer_;
   ChunkCopyCounter& copy_counter_;
   const std::function<bool()> is_live_;
+  const OnSegmentFound on_segment_found_;
 
   size_t active_push_count_ = 0;
   MonotonicTime last_push_time_;

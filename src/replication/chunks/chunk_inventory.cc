@@ -221,6 +221,7 @@ void ChunkInventory::reset_to_stamps() {
 }
 
 Task<> ChunkInventory::save_stamps() {
+  co_await files_.wait_for_stamps();
   while (true) {
     co_await runtime_.sleep_for(kStampInterval);
     if (has_unsaved_losses_) co_await save_lost_chunks();
@@ -254,8 +255,17 @@ Task<> ChunkInventory::save_stamps() {
 
 Task<Status> ChunkInventory::save_stamp(SegmentId id, Txid txid, uint64_t loss_count) {
   const auto [record, change_txid] = QFS_CO_TRY(co_await table_.find_segment(id));
-  if (record.is_sealed && txid >= change_txid) txid = chunk::SegmentStamp::kFinalTxid;
-  co_return co_await files_.write_stamp(id, {txid, identity_.get_volume()}, loss_count);
+  // Its file is about to be removed, and its generation is no longer known.
+  if (record.is_sealed && record.chunk_count == 0 && chunk::is_aligned_segment(id)) co_return {};
+  // A segment with `last_birth_txid` may be reopened. Frees rewrite its stamp no more than a final
+  // one.
+  if (record.is_sealed && record.last_birth_txid == 0 && txid >= change_txid) {
+    txid = chunk::SegmentStamp::kFinalTxid;
+  }
+  const chunk::SegmentStamp stamp{.txid = txid,
+                                  .volume = identity_.get_volume(),
+                                  .generation = static_cast<uint8_t>(record.generation)};
+  co_return co_await files_.write_stamp(id, stamp, loss_count);
 }
 
 Task<> ChunkInventory::save_lost_chunks() {

@@ -24,7 +24,7 @@ constexpr Duration kRetryInterval = 1s;
 // Returns the offset below which no chunk can be born in the segment.
 uint64_t get_final_size(const fs::SegmentRecord& segment) {
   if (!fs::is_embedded_segment(segment.id)) {
-    return segment.is_sealed ? chunk::kAlignedSegmentSize : 0;
+    return (segment.generation + (segment.is_sealed ? 1 : 0)) * chunk::kAlignedSegmentSize;
   }
   return segment.is_sealed ? align_up(segment.end_offset, kDiskBlockSize) : segment.end_offset;
 }

@@ -57,7 +57,8 @@ class FullChunkReplica final : public MasterChunkReplica {
         restorer_(environment.runtime, store_, inventory_, fetcher_, pacer_,
                   std::bind_front(&ChunkReclaimer::write_chunks, &reclaimer_)),
         backfiller_(environment.runtime, {table_, store_, inventory_, restorer_, copy_counter_},
-                    options_.is_live),
+                    options_.is_live,
+                    std::bind_front(&FullChunkReplica::record_found_segment, this)),
         repairer_(environment.runtime, table_, inventory_, restorer_,
                   std::bind_front(&FullChunkReplica::is_disk_full, this)) {}
 
@@ -103,6 +104,7 @@ class FullChunkReplica final : public MasterChunkReplica {
     // To a node that is behind, a chunk that the others have freed looks the same.
     metrics.emplace_back("lost_chunks", options_.is_live() ? inventory_.get_lost_count() : 0);
     metrics.emplace_back("unreleased_chunks", reclaimer_.get_backlog_count());
+    metrics.emplace_back("segment_files", store_.get_files().get_segments().size());
     metrics.emplace_back("unproven_segments", inventory_.get_unproven_segments().size());
   }
 
@@ -123,7 +125,7 @@ class FullChunkReplica final : public MasterChunkReplica {
   void record_resync() override {
     backfiller_.request_diff();
     reclaimer_.request_scan();
-    if (replicator_) replicator_->close_segment();
+    if (replicator_) replicator_->get_allocator().close_segments();
   }
 
   Task<> wait_for_buffer_space() override {
@@ -283,22 +285,29 @@ class FullChunkReplica final : public MasterChunkReplica {
   }
 
   Status record_segment_changes(const btree::ChangeSet& changes, const BirthCounts& birth_counts) {
-    for (const auto& [key, value] : fs::select_changes(changes, fs::KeySpace::segment)) {
-      const fs::SegmentRecord segment = QFS_TRY(fs::decode_segment_record(value.value_or("")));
-      inventory_.record_segment_change(segment.id, changes.txid);
+    const std::vector<fs::SegmentState> states = QFS_TRY(fs::list_changed_segments(changes));
+    for (const fs::SegmentState& state : states) {
+      const fs::SegmentRecord& segment = state.record;
+      inventory_.record_segment_change(segment.id, state.get_birth_bound());
       backfiller_.record_segment_change(segment);
       // A segment without older chunks gets its stamps while an earlier gap is still open.
       const auto births = birth_counts.find(segment.id);
       if (births != birth_counts.end() && births->second == segment.chunk_count) {
         inventory_.record_examined(segment.id, {0, changes.txid - 1}, inventory_.get_reset_count());
       }
-      if (!segment.is_sealed) continue;
-      reclaimer_.record_sealed_segment(segment.id);
-      if (replicator_ && replicator_->get_open_segment() == segment.id) {
-        replicator_->close_segment();
+      if (replicator_) replicator_->get_allocator().record_segment_change(segment);
+      if (segment.is_sealed) {
+        reclaimer_.record_sealed_segment(segment.id);
+      } else if (segment.generation > 0 && births != birth_counts.end()) {
+        // The pushes may have arrived while this node still saw the previous seal.
+        reclaimer_.record_write(segment.id);
       }
     }
     return {};
+  }
+
+  void record_found_segment(const fs::SegmentRecord& segment) {
+    if (replicator_) replicator_->get_allocator().update_candidate(segment);
   }
 
   const ChunkEnvironment environment_;

@@ -7,7 +7,6 @@
 
 #include "chunk/chunk_codec.h"
 #include "chunk/part_sender.h"
-#include "chunk/segment.h"
 #include "consensus/quorum.h"
 
 namespace quorumfs::replication {
@@ -24,10 +23,6 @@ constexpr Duration kRetransmitInterval = 25ms;
 // often.
 constexpr size_t kMaxFailureCount = 40;
 
-// The delay after a segment's last store lets the reference to that chunk commit before the seal.
-constexpr Duration kClosedSegmentSealDelay = 1s;
-constexpr Duration kSegmentIdleTimeout = 10s;
-
 }  // namespace
 
 ChunkReplicator::ChunkReplicator(ChunkEnvironment environment, NodeId self,
@@ -43,7 +38,6 @@ ChunkReplicator::ChunkReplicator(ChunkEnvironment environment, NodeId self,
       disk_monitor_(runtime_, kMaxPendingDiskSize) {
   environment.server.add_request_handler<StoreChunkRequest>(
       kMasterRoles, std::bind_front(&ChunkReplicator::handle_store_request, this));
-  tasks_.spawn(seal_segments());
 }
 
 Task<Result<fs::StoredChunk>> ChunkReplicator::store_chunk(
@@ -56,7 +50,7 @@ Task<Result<fs::StoredChunk>> ChunkReplicator::store_chunk(
   if (!is_pipelined) QFS_CO_TRY(co_await data->wait_for_all_parts());
   const auto permit = co_await window_.acquire_space(chunk.stored_size);
   const MonotonicTime admission_time = runtime_.get_time();
-  const std::shared_ptr<Segment> segment = assign_id(chunk);
+  const auto segment = allocator_.assign_id(chunk);
   ++active_store_count_;
   ++segment->active_store_count;
   const absl::Cleanup release_segment = [&] {
@@ -99,36 +93,6 @@ bool ChunkReplicator::Transfer::has_majority(bool (*predicate)(const Copy&)) con
     if (copy.is_voter) margin += predicate(copy) ? 1 : -1;
   }
   return margin > 0;
-}
-
-std::shared_ptr<ChunkReplicator::Segment> ChunkReplicator::assign_id(ChunkReference& chunk) {
-  if (!open_segment_ || open_segment_->size + chunk.stored_size > chunk::kAlignedSegmentSize) {
-    // A random ID depends on no counter that an old or empty disk could set back.
-    const SegmentId id{runtime_.get_random()() | chunk::kAlignedSegmentBit};
-    open_segment_ = unsealed_segments_.emplace_back(std::make_shared<Segment>(id));
-    segment_opened_.notify_all();
-  }
-  chunk.id = {open_segment_->id, open_segment_->size};
-  open_segment_->size = chunk::get_next_id(chunk).offset;
-  return open_segment_;
-}
-
-// Proposes each seal once. If it is lost, ChunkReclaimer finds the segment abandoned.
-Task<> ChunkReplicator::seal_segments() {
-  while (true) {
-    while (unsealed_segments_.empty()) co_await segment_opened_.wait();
-    co_await runtime_.sleep_for(kClosedSegmentSealDelay);
-    for (auto& segment : std::exchange(unsealed_segments_, {})) {
-      const bool is_open = segment == open_segment_;
-      const Duration delay = is_open ? kSegmentIdleTimeout : kClosedSegmentSealDelay;
-      if (segment->active_store_count > 0 || runtime_.get_time() < segment->last_use_time + delay) {
-        unsealed_segments_.push_back(std::move(segment));
-        continue;
-      }
-      if (is_open) close_segment();
-      callbacks_.propose_command(fs::SealSegment{segment->id});
-    }
-  }
 }
 
 std::shared_ptr<ChunkReplicator::Transfer> ChunkReplicator::create_transfer(

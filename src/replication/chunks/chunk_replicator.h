@@ -4,11 +4,12 @@
 #include "replication/chunks/chunk_peers.h"
 #include "replication/chunks/chunk_service.h"
 #include "replication/chunks/part_receiver.h"
+#include "replication/chunks/segment_allocator.h"
 #include "replication/chunks/store_window.h"
 
 namespace quorumfs::replication {
 
-// Names the chunks that this master takes from clients and sends them to all masters. Serves
+// Sends the chunks that this master takes from clients to all masters. Serves
 // StoreChunkRequest.
 //
 // While few chunks are in progress, one that arrives in parts is pipelined: the fastest majority
@@ -30,19 +31,9 @@ class ChunkReplicator {
   MonotonicTime get_stall_time();
 
   PartReceiver& get_receiver() { return receiver_; }
-
-  // Returns the segment that takes the next chunk, or zero if that chunk opens a new one.
-  SegmentId get_open_segment() const { return open_segment_ ? open_segment_->id : SegmentId{}; }
-  void close_segment() { open_segment_.reset(); }
+  SegmentAllocator& get_allocator() { return allocator_; }
 
  private:
-  struct Segment {
-    SegmentId id{};
-    uint64_t size = 0;
-    size_t active_store_count = 0;
-    MonotonicTime last_use_time;
-  };
-
   enum class CopyState : uint8_t { absent, in_transit, durable };
 
   // A second connection to a peer, on which one small chunk at a time passes the backlog of
@@ -83,8 +74,6 @@ class ChunkReplicator {
     Notifier copy_finished;
   };
 
-  std::shared_ptr<Segment> assign_id(ChunkReference& chunk);
-  Task<> seal_segments();
   std::shared_ptr<Transfer> create_transfer(const ChunkReference& chunk,
                                             std::shared_ptr<chunk::ArrivingChunk> data);
   Task<Result<fs::StoredChunk>> replicate_chunk(std::shared_ptr<Transfer> transfer,
@@ -114,9 +103,7 @@ class ChunkReplicator {
   StoreWindow window_;
   MonotonicTime progress_time_;  // When a majority last stored a chunk, or was seen storing others.
   size_t active_store_count_ = 0;
-  std::shared_ptr<Segment> open_segment_;
-  std::vector<std::shared_ptr<Segment>> unsealed_segments_;
-  Notifier segment_opened_;
+  SegmentAllocator allocator_{runtime_, callbacks_.propose_command};
   TaskScope tasks_;
 };
 

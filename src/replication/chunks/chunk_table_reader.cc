@@ -16,12 +16,7 @@ Task<std::invoke_result_t<Function&, btree::RecordSource&>> ChunkTableReader::re
 }
 
 Task<Result<ChunkTableReader::SegmentState>> ChunkTableReader::find_segment(SegmentId id) {
-  return read_tree([id](btree::RecordSource& source) -> Result<SegmentState> {
-    const auto view = source.find_record(fs::encode_segment_key(id));
-    if (!view) return SegmentState{.record = {.id = id}};
-    const fs::SegmentRecord record = QFS_TRY(fs::decode_segment_record(view->value));
-    return SegmentState{record, view->txid};
-  });
+  return read_tree([id](btree::RecordSource& source) { return fs::find_segment(source, id); });
 }
 
 Task<Result<std::vector<fs::ChunkRecord>>> ChunkTableReader::find_chunks(

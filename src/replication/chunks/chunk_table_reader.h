@@ -15,10 +15,7 @@ namespace quorumfs::replication {
 // the newest root.
 class ChunkTableReader {
  public:
-  struct SegmentState {
-    fs::SegmentRecord record;  // Unsealed and empty if the tree has none.
-    Txid change_txid = 0;
-  };
+  using SegmentState = fs::SegmentState;
 
   struct ChangedSegments {
     std::vector<SegmentState> segments;

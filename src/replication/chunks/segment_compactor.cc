@@ -26,6 +26,7 @@ void SegmentCompactor::add_candidate(SegmentId id) {
 
 Task<> SegmentCompactor::run_rounds() {
   std::ignore = co_await files_.remove_compaction_file();
+  co_await files_.wait_for_stamps();
   while (true) {
     while (candidates_.empty()) co_await candidate_added_.wait();
     absl::btree_set<SegmentId> ids = std::exchange(candidates_, {});
