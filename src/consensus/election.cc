@@ -192,7 +192,8 @@ std::optional<std::string_view> Election::find_resignation_reason() const {
   };
   if (!state_.is_healthy() && state_.now >= next_handover_time_ &&
       state_.has_quorum_with(membership, false, is_healthy)) {
-    return "its disk is slow or its state is behind";
+    return state_.now < state_.slowness_end_time ? "its CPU or its link is slow"
+                                                 : "its disk is slow or its state is behind";
   }
   return std::nullopt;
 }

@@ -24,6 +24,7 @@ struct PeerReport {
 struct Heartbeat {
   static constexpr size_t kMinFieldCount = 10;
   static constexpr uint32_t kLogSizeWireVersion = 3;
+  static constexpr uint32_t kSlownessWireVersion = 4;
 
   NodeDescriptor sender;
   PeerReport report;
@@ -37,6 +38,8 @@ struct Heartbeat {
   uint64_t receiver_incarnation = 0;
   uint64_t receiver_claim_id = 0;
   uint64_t log_size = 0;  // Of the sender. Zero before kLogSizeWireVersion.
+  // The receiver is the sender's sequencer, and answers far later than a quorum of the others.
+  bool is_receiver_slow = false;
 };
 
 struct VoteRequest {

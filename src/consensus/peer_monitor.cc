@@ -126,8 +126,13 @@ void PeerMonitor::handle_heartbeat(Peer& peer, const Heartbeat& heartbeat) {
   }
   peer.log_size = heartbeat.log_size >= kMinLogSize ? heartbeat.log_size : 0;
   peer.lists_self_as_member = heartbeat.is_receiver_member;
+  peer.finds_self_slow = heartbeat.is_receiver_slow;
   if (heartbeat.echo_time) {
-    peer.detector.record_reply(MonotonicTime(*heartbeat.echo_time), state_.now);
+    const MonotonicTime probe_time(*heartbeat.echo_time);
+    peer.detector.record_reply(probe_time, state_.now);
+    if (probe_time >= MonotonicTime() && probe_time <= state_.now) {
+      peer.round_trips.push_back({state_.now, state_.now - probe_time});
+    }
     const Duration now = state_.now.time_since_epoch();
     if (!peer.clock_offset || now - *heartbeat.echo_time <= kMaxClockSampleDelay) {
       peer.clock_offset = heartbeat.local_time.time_since_epoch() - now;
@@ -192,7 +197,8 @@ void PeerMonitor::send_heartbeat(Peer& peer, bool is_probe, std::optional<Durati
                       .disk_versions = list_disk_versions(),
                       .receiver_incarnation = member == nullptr ? 0 : member->incarnation,
                       .receiver_claim_id = member == nullptr ? 0 : member->claim_id,
-                      .log_size = state_.limits.backlog_size};
+                      .log_size = state_.limits.backlog_size,
+                      .is_receiver_slow = state_.slow_sequencer == peer.node.id};
   if (is_probe) {
     heartbeat.probe_time = state_.now.time_since_epoch();
     peer.probe_time = state_.now;

@@ -62,7 +62,8 @@ void Replica::set_time(MonotonicTime now) {
   state_.now = now;
 }
 
-void Replica::set_utilization(double utilization) {
+void Replica::set_load(double utilization, double cpu_share) {
+  slowness_detector_.record_load(utilization, cpu_share);
   if (!state_.is_sequencer()) return;
   state_.sequencer_utilization_percent = static_cast<uint8_t>(100 * utilization);
 }
@@ -74,6 +75,7 @@ void Replica::run_step(WallTime local_time) {
   count_acknowledgements(state_);
   recovery_.run_step();
   update_identity();
+  slowness_detector_.run_step();
   election_.run_step();
   if (availability_.update_availability()) command_queue_.report_loss();
   if (availability_.can_read()) {

@@ -17,6 +17,7 @@
 #include "consensus/read_barrier.h"
 #include "consensus/recovered_log.h"
 #include "consensus/recovery.h"
+#include "consensus/slowness_detector.h"
 
 namespace quorumfs::consensus {
 
@@ -29,8 +30,8 @@ class Replica {
 
   void set_time(MonotonicTime now);
 
-  // See Runtime::get_utilization.
-  void set_utilization(double utilization);
+  // See Runtime::get_utilization and Runtime::measure_cpu_share.
+  void set_load(double utilization, double cpu_share);
 
   // Acts on the events since the last step.
   void run_step(WallTime local_time);
@@ -77,6 +78,7 @@ class Replica {
 
   ReplicaState state_;
   PeerMonitor peer_monitor_{state_};
+  SlownessDetector slowness_detector_{state_};
   Election election_{state_};
   EntryReplicator entry_replicator_{state_};
   CommandQueue command_queue_{state_};

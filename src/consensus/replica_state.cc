@@ -100,6 +100,7 @@ void ReplicaState::record_finished_write() {
 }
 
 bool ReplicaState::is_healthy() const {
+  if (now < slowness_end_time) return false;
   if (apply_wait_time && now - *apply_wait_time >= kSlowApplyDuration) return false;
   const bool is_disk_slow = write_wait_time && now - *write_wait_time >= kSlowWriteDuration;
   return get_disk_state() == DiskState::verified && !is_disk_slow && !needs_resync() &&
@@ -118,6 +119,7 @@ void ReplicaState::create_entry(std::optional<Membership> membership,
   log.append_entry(encode_entry(log.get_last(), get_term(), wall_time, std::move(membership),
                                 std::move(commands)));
   matched_txid = log.get_last().txid;
+  created_entry_size += log.get_size_after(matched_txid - 1);
 }
 
 }  // namespace quorumfs::consensus

@@ -27,6 +27,11 @@ struct PeerProgress {
   MonotonicTime append_time;
 };
 
+struct RoundTrip {
+  MonotonicTime end_time;
+  Duration duration{};
+};
+
 struct Peer {
   NodeDescriptor node;
   uint64_t run_id = 0;  // Of the one process whose messages are accepted.
@@ -37,6 +42,8 @@ struct Peer {
   bool lists_self_as_member = true;  // Whether the peer's membership includes this master.
   DiskVersion disk_version;          // The highest that any master has seen it report as verified.
   std::optional<Duration> clock_offset;  // Its wall clock minus the local monotonic clock.
+  std::vector<RoundTrip> round_trips;    // Of the recent probes.
+  bool finds_self_slow = false;          // See Heartbeat::is_receiver_slow.
   MonotonicTime probe_time;
   MonotonicTime reachable_time;         // When it was last reachable, or added.
   MonotonicTime connection_check_time;  // When it was last reachable, or its connection replaced.
@@ -136,6 +143,11 @@ struct ReplicaState {
   MonotonicTime last_write_time;
   std::optional<MonotonicTime> apply_wait_time;  // Since when the next entry has been committed.
   Duration disk_latency{};                       // Smoothed over the completed writes.
+
+  // See SlownessDetector.
+  NodeId slow_sequencer{};
+  MonotonicTime slowness_end_time;  // This master is unhealthy until then.
+  uint64_t created_entry_size = 0;  // In all of this process's terms.
 
   bool has_served = false;
   bool is_superseded = false;  // See Recovery::check_incarnation.

@@ -144,7 +144,7 @@ class LogDriver final : public ReplicatedLog {
 
   void run_step() {
     replica_.set_time(runtime_.get_time());
-    replica_.set_utilization(runtime_.get_utilization());
+    replica_.set_load(runtime_.get_utilization(), runtime_.measure_cpu_share());
     replica_.run_step(runtime_.get_wall_time());
 
     if (std::exchange(notified_loss_count_, get_loss_count()) != get_loss_count()) {

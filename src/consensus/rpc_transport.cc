@@ -16,10 +16,13 @@ RpcTransport::RpcTransport(Runtime& runtime, Network& network, RpcServer& server
 bool RpcTransport::send_envelope(const NodeDescriptor& node, const Envelope& envelope) {
   const auto channel =
       channels_.try_emplace(node.id, runtime_, network_, node, TrafficClass::control).first;
+  const uint32_t version = channel->second.get_peer_version();
   if (std::holds_alternative<Heartbeat>(envelope.message) &&
-      channel->second.get_peer_version() < Heartbeat::kLogSizeWireVersion) {
+      version < Heartbeat::kSlownessWireVersion) {
     Envelope compatible_envelope = envelope;
-    std::get<Heartbeat>(compatible_envelope.message).log_size = 0;
+    auto& heartbeat = std::get<Heartbeat>(compatible_envelope.message);
+    heartbeat.is_receiver_slow = false;
+    if (version < Heartbeat::kLogSizeWireVersion) heartbeat.log_size = 0;
     return channel->second.send(compatible_envelope);
   }
   return sharing_.send_envelope(node.id, envelope);

@@ -134,6 +134,7 @@ class EventLoop final : public Runtime {
   Random& get_random() override { return random_; }
   std::string generate_secret() override;
   double get_utilization() const override { return load_meter_.get_utilization(); }
+  double measure_cpu_share() override { return load_meter_.measure_cpu_share(); }
   std::unique_ptr<StageThread> create_stage_thread(const char* name) override;
   std::suspend_always abort_process(const Error& error) override;
 

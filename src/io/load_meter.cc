@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ctime>
 #include <utility>
 
 namespace quorumfs {
@@ -20,6 +21,16 @@ constexpr Load kHighLoad{0.7, 120us};
 constexpr Load kLowLoad{0.25, 45us};
 
 }  // namespace
+
+double LoadMeter::measure_cpu_share() {
+  if (wake_time_ < cpu_sample_time_ + kAveragingInterval) return cpu_share_;
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const Duration cpu_time = time.tv_sec * 1s + time.tv_nsec * 1ns;
+  cpu_share_ = to_seconds(cpu_time - std::exchange(cpu_time_, cpu_time)) /
+               to_seconds(wake_time_ - std::exchange(cpu_sample_time_, wake_time_));
+  return cpu_share_;
+}
 
 void LoadMeter::record_idle_period(MonotonicTime now, Duration duration) {
   const double work_seconds = to_seconds(now - duration - std::exchange(wake_time_, now));

@@ -15,6 +15,9 @@ class LoadMeter {
   bool is_busy() const { return is_busy_; }
   double get_utilization() const { return utilization_; }
 
+  // Call it on the loop's thread. It takes a new sample once the last one is outdated.
+  double measure_cpu_share();
+
   // Reports the idle period between two iterations, which ends at `now` and may be empty.
   void record_idle_period(MonotonicTime now, Duration duration);
 
@@ -27,6 +30,10 @@ class LoadMeter {
   // The sums over the iterations since `sample_time_`.
   double work_seconds_ = 0;
   double squared_work_seconds_ = 0;
+
+  MonotonicTime cpu_sample_time_ = sample_time_;
+  Duration cpu_time_{};
+  double cpu_share_ = 1;
 };
 
 }  // namespace quorumfs

@@ -66,6 +66,9 @@ class Runtime {
   // The fraction of the last 200 ms or so in which the loop was not waiting for events.
   virtual double get_utilization() const { return 0; }
 
+  // The fraction of a similar period in which the loop's thread was running on a core.
+  virtual double measure_cpu_share() { return 1; }
+
   TimedAwaiter sleep_until(MonotonicTime deadline) { return {*this, deadline, nullptr}; }
   TimedAwaiter sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
 

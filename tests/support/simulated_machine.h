@@ -32,6 +32,8 @@ class SimulatedMachine : public Runtime {
   // The simulation charges no CPU time, so a test sets the utilization.
   double get_utilization() const override { return utilization_; }
   void set_utilization(double utilization) { utilization_ = utilization; }
+  double measure_cpu_share() override { return cpu_share_; }
+  void set_cpu_share(double share) { cpu_share_ = share; }
   std::unique_ptr<StageThread> create_stage_thread(const char* name) override;
 
   // Records `error` and crashes the process at the end of the current iteration.
@@ -88,6 +90,7 @@ class SimulatedMachine : public Runtime {
   const PeerIdentity identity_;
   Random random_;
   double utilization_ = 0;
+  double cpu_share_ = 1;
   Duration wall_clock_offset_ = std::chrono::years(57);
   uint64_t process_number_ = 0;
   bool is_paused_ = false;

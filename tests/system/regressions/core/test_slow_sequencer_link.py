@@ -14,13 +14,10 @@ from functools import partial
 
 import pytest
 
-from harness import mark_known_bug
 from regressions.support.links import THREE_MASTERS, CallStatistics, find_sequencer
 from regressions.support.routed_cluster import RoutedCluster
 from regressions.support.cluster import run_command, start_call
 from regressions.support.runner import Case, Context, check_behavior, run_case
-
-pytestmark = mark_known_bug("slow_sequencer_link")
 
 
 def limit_peer_links(cluster: RoutedCluster, master: str) -> None:
