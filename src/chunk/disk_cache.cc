@@ -1,5 +1,7 @@
 #include "chunk/disk_cache.h"
 
+#include <numeric>
+
 #include "base/log.h"
 #include "chunk/chunk_codec.h"
 #include "chunk/state_file.h"
@@ -13,6 +15,8 @@ constexpr uint64_t kMinSegmentCount = 16;
 // Charging each chunk at least this much bounds the memory of the index to about 1% of the
 // capacity.
 constexpr uint64_t kMinChargedSize = 8 * kKiB;
+
+constexpr uint64_t kScrubReadSize = kMiB;
 
 constexpr Duration kProtectionSuspension = 10s;
 constexpr Duration kSaveDelay = 1s;
@@ -159,23 +163,50 @@ Task<DiskCache::ScrubTotals> DiskCache::scrub_chunks() {
     const std::vector<IndexEntry> entries = segment->second.entries;
     ChunkId local_id{segment->first};
     co_await store_.get_buffer().wait_until_written();
-    for (const IndexEntry& entry : entries) {
-      const auto is_current = [&] {
-        return locations_.contains(entry.id) && locations_.at(entry.id).local_id == local_id;
-      };
-      const Result<Buffer> encoded =
-          co_await store_.get_files().read_range(local_id, entry.stored_size, ReadPath::uncached);
-      if (is_current()) {
-        ++totals.chunk_count;
-        totals.size += entry.stored_size;
-        if (!encoded || !validate_chunk(encoded->view()))
-          totals.damaged_count += locations_.erase(entry.id);
-      }
-      local_id.offset += entry.stored_size;
+    for (std::span<const IndexEntry> remaining(entries); !remaining.empty();) {
+      size_t count = 0;
+      uint64_t size = 0;
+      while (count < remaining.size() && size < kScrubReadSize)
+        size += remaining[count++].stored_size;
+      co_await scrub_run(local_id, std::exchange(remaining, remaining.subspan(count)).first(count),
+                         totals);
+      local_id.offset += size;
     }
     segment = segments_.upper_bound(local_id.segment);
   }
   co_return totals;
+}
+
+// `entries` lie one after another from `local_id` on.
+Task<> DiskCache::scrub_run(ChunkId local_id, std::span<const IndexEntry> entries,
+                            ScrubTotals& totals) {
+  std::vector<uint32_t> sizes;
+  for (const IndexEntry& entry : entries) sizes.push_back(entry.stored_size);
+  const uint64_t size = std::accumulate(sizes.begin(), sizes.end(), uint64_t{0});
+  const Result<Buffer> bytes =
+      co_await store_.get_files().read_range(local_id, size, ReadPath::uncached);
+  std::vector<bool> are_valid(entries.size());
+  if (bytes) {
+    are_valid = co_await process_bytes(runtime_, size, [sizes, data = *bytes] {
+      std::vector<bool> results;
+      for (size_t offset = 0; const uint32_t entry_size : sizes) {
+        results.push_back(validate_chunk(data.view().substr(offset, entry_size)).has_value());
+        offset += entry_size;
+      }
+      return results;
+    });
+  }
+  for (size_t index = 0; index < entries.size(); local_id.offset += sizes[index++]) {
+    const auto location = locations_.find(entries[index].id);
+    if (location == locations_.end() || location->second.local_id != local_id) continue;
+    if (!bytes && entries.size() > 1) {
+      co_await scrub_run(local_id, entries.subspan(index, 1), totals);  // It may be readable.
+      continue;
+    }
+    ++totals.chunk_count;
+    totals.size += sizes[index];
+    if (!are_valid[index]) totals.damaged_count += locations_.erase(entries[index].id);
+  }
 }
 
 Task<Status> DiskCache::load_segment(SegmentId id) {

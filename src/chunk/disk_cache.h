@@ -91,6 +91,7 @@ class DiskCache : public ChunkSource {
   };
 
   Task<Status> wait_while(std::function<bool()> is_pending, Duration timeout);
+  Task<> scrub_run(ChunkId local_id, std::span<const IndexEntry> entries, ScrubTotals& totals);
   Task<Status> load_segment(SegmentId id);
   ChunkId add_entry(SegmentId id, IndexEntry entry);
   Result<ChunkReference> locate_chunk(ChunkReference chunk) const;

@@ -1,3 +1,5 @@
+#include "fs/maintenance/invariant_checker.h"
+
 #include "fs/operations/directory_entries.h"
 #include "fs/schema/chunk_table.h"
 #include "test_volume.h"
@@ -58,6 +60,53 @@ TEST_F(InvariantCheckerTest, FindsACycle) {
   damage_inode(outer, [&](Inode& inode) { inode.primary_link.directory = inner; });
   expect_problem("directory cycle");
 }
+
+class CountingSource : public btree::RecordSource {
+ public:
+  CountingSource(std::unique_ptr<btree::RecordSource> source, uint64_t& read_count)
+      : source_(std::move(source)), read_count_(read_count) {}
+
+  Txid get_txid() const override { return source_->get_txid(); }
+  std::optional<btree::RecordView> find_record(std::string_view key) override {
+    ++read_count_;
+    return source_->find_record(key);
+  }
+  void scan_records(std::string_view begin, std::string_view end, Visitor visitor) override {
+    source_->scan_records(begin, end, visitor);
+  }
+  bool has_misses() const override { return source_->has_misses(); }
+  Task<Status> load_misses() override { return source_->load_misses(); }
+
+ private:
+  const std::unique_ptr<btree::RecordSource> source_;
+  uint64_t& read_count_;
+};
+
+// The parameter tells whether each directory is older than its parent.
+class DeepTreeCheck : public InvariantCheckerTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DeepTreeCheck, ReadsEachAncestorOnlyAFewTimes) {
+  constexpr int kDepth = 300;
+  InodeId last = create_directory("0");
+  for (int depth = 1; depth < kDepth; ++depth) {
+    const std::string name = std::to_string(depth);
+    const InodeId directory = create_directory(name);
+    const std::string child_name = GetParam() ? std::to_string(depth - 1) : name;
+    const InodeId parent = GetParam() ? directory : last;
+    EXPECT_OUTCOME(success, run_mutation(operation::Rename{{.path = child_name}, {parent, "d"}}));
+    last = directory;
+  }
+  uint64_t read_count = 0;
+  InvariantReport report;
+  const auto open_root = [&] {
+    return std::make_unique<CountingSource>(tree.open_source(), read_count);
+  };
+  EXPECT_OUTCOME(success, simulation.run_task(check_invariants(machine, open_root, report)));
+  EXPECT_TRUE(report.problems.empty());
+  EXPECT_LT(read_count, 40 * kDepth);
+}
+
+INSTANTIATE_TEST_SUITE_P(Orders, DeepTreeCheck, testing::Bool());
 
 TEST_F(InvariantCheckerTest, FindsAMissingChunk) {
   erase_record(chunk_key);

@@ -222,6 +222,27 @@ def test_bad_streams_and_wrong_bases_change_nothing(source: Cluster, destination
     check_refusal(second, 'has changed since snapshot "received"')
 
 
+def test_send_lists_the_parent_of_many_clone_sources_once(
+    start_cluster: ClusterFactory, tmp_path: Path
+) -> None:
+    cluster, directory_count = start_cluster(masters=1, slaves=0, caches=0), 300
+    for index in range(directory_count):
+        (tmp_path / "build" / str(index)).mkdir(parents=True)
+        (tmp_path / "build" / str(index) / "file").write_bytes(os.urandom(2000))
+    cluster.run_client_command("sync", tmp_path / "build", "quorumfs:/build")
+    cluster.run_client_command("snapshot", "create", "old")
+    cluster.run_client_command("clone", "/build", "/copy")
+
+    def count_queries(kind: str) -> float:
+        return cluster.get_statuses()["master-1"].metrics.get(f"queries_{kind}_total", 0)
+
+    listing_count, xattr_count = count_queries("list_directory"), count_queries("list_xattrs")
+    stream = send_new_snapshot(cluster, "new", "old")
+    assert stream.stat().st_size < directory_count * 2000
+    assert 0 < count_queries("list_directory") - listing_count < directory_count / 10
+    assert count_queries("list_xattrs") == xattr_count
+
+
 def test_send_replaces_a_file_only_on_success(source: Cluster) -> None:
     path = send_new_snapshot(source, "first")
     contents = path.read_bytes()

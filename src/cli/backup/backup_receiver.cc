@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <span>
+
+#include "base/semaphore.h"
 #include "base/task_scope.h"
 #include "base/text.h"
 #include "cli/backup/record_applier.h"
@@ -11,9 +14,11 @@
 namespace quorumfs::cli {
 namespace {
 
-// The groups of one batch run concurrently.
-constexpr size_t kMaxBatchRecordCount = 2048;
-constexpr uint64_t kMaxBatchSize = 64 * kMiB;
+// The groups of one batch run concurrently, and overlap those of the next batch. Another batch is
+// read meanwhile.
+constexpr size_t kMaxBatchRecordCount = 1024;
+constexpr uint64_t kMaxBatchSize = 32 * kMiB;
+constexpr size_t kMaxRunningBatchCount = 2;
 
 // The progress of a stream is stored as three snapshots: from before the first change, from after
 // the phase of removals, and from after that of links and files. Their names are that of the
@@ -78,41 +83,110 @@ Status skip_records(BackupStream& stream) {
 Task<Status> apply_records(RecordApplier& applier, const std::vector<backup::Record>& records,
                            RecordApplier::Selection& selection) {
   std::vector<Task<Status>> writes;
-  for (const backup::Record& record : records) {
+  for (size_t index = 0; index < records.size(); ++index) {
+    const backup::Record& record = records[index];
     if (holds_any<backup::WriteData, backup::CloneData, backup::PunchHole>(record)) {
       writes.push_back(applier.apply_record(record, selection));
       continue;
     }
     QFS_CO_TRY(co_await run_concurrently(std::exchange(writes, {})));
-    QFS_CO_TRY(co_await applier.apply_record(record, selection));
+    const auto* link = std::get_if<backup::AddLink>(&record);
+    const auto* write =
+        index + 1 < records.size() ? std::get_if<backup::WriteData>(&records[index + 1]) : nullptr;
+    if (link != nullptr && write != nullptr && applier.can_create_with_data(selection, *write)) {
+      QFS_CO_TRY(co_await applier.create_selected_file(*link, write->data, selection));
+      ++index;
+    } else {
+      QFS_CO_TRY(co_await applier.apply_record(record, selection));
+    }
   }
   co_return co_await run_concurrently(std::move(writes));
 }
 
-// Of a phase that `is_finished`, only the declarations are needed.
+using BatchResult = Future<Result<RecordApplier::Selection>>;  // The selection at its end.
+
+Task<Status> apply_groups(RecordApplier& applier, std::span<RecordGroup> groups,
+                          std::vector<backup::Record> RecordGroup::* member) {
+  std::vector<Task<Status>> tasks;
+  for (RecordGroup& group : groups) {
+    if ((group.*member).empty()) continue;
+    tasks.push_back(apply_records(applier, group.*member, group.selection));
+  }
+  co_return co_await run_concurrently(std::move(tasks));
+}
+
+Task<Result<RecordApplier::Selection>> apply_batch(RecordApplier& applier, RecordBatch batch,
+                                                   BatchResult previous) {
+  const std::span groups(batch.groups);
+  const auto continue_previous = [&]() -> Task<Status> {
+    groups.front().selection = QFS_CO_TRY(co_await previous);
+    co_return co_await apply_groups(applier, groups.first(1), &RecordGroup::records);
+  };
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(continue_previous());
+  tasks.push_back(apply_groups(applier, groups.subspan(1), &RecordGroup::records));
+  QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
+  QFS_CO_TRY(co_await apply_groups(applier, groups, &RecordGroup::late_records));
+  co_return groups.back().selection;
+}
+
+// A batch ends after the previous one, and fails if that has failed.
+class PhaseApplier {
+ public:
+  PhaseApplier(Runtime& runtime, RecordApplier& applier) : runtime_(runtime), applier_(applier) {
+    last_result_.set_value(RecordApplier::Selection());
+  }
+
+  // Of a phase that `is_finished`, only the declarations are needed.
+  Task<Status> apply_phase(BackupStream& stream, bool is_finished) {
+    const Status status = co_await start_batches(stream, is_finished);
+    QFS_CO_TRY(co_await last_result_);
+    co_return status;
+  }
+
+ private:
+  Task<Status> start_batches(BackupStream& stream, bool is_finished) {
+    ProgressLine progress;
+    for (bool ends_phase = false; !ends_phase;) {
+      RecordBatch batch = QFS_CO_TRY(co_await runtime_.offload([&] { return read_batch(stream); }));
+      ends_phase = batch.ends_phase;
+      Semaphore::Permit permit = co_await running_batches_.acquire();
+      if (has_failed_) break;
+      for (const auto& declaration : batch.base_directories) {
+        QFS_CO_TRY(co_await applier_.declare_base_directory(declaration));
+      }
+      for (RecordGroup& group : batch.groups) {
+        if (!is_finished) break;
+        std::erase_if(group.records, std::not_fn(holds_any<backup::DeclareDirectory>));
+        group.late_records.clear();
+      }
+      const BatchResult previous = std::exchange(last_result_, {});
+      tasks_.spawn(run_batch(apply_batch(applier_, std::move(batch), previous), last_result_,
+                             std::move(permit)));
+      progress.show_text("Receiving: " + format_size(stream.get_offset()));
+    }
+    co_return {};
+  }
+
+  Task<> run_batch(Task<Result<RecordApplier::Selection>> batch, BatchResult result,
+                   Semaphore::Permit /*running*/) {
+    Result<RecordApplier::Selection> selection = co_await batch;
+    has_failed_ |= !selection;
+    result.set_value(std::move(selection));
+  }
+
+  Runtime& runtime_;
+  RecordApplier& applier_;
+  Semaphore running_batches_{kMaxRunningBatchCount};
+  BatchResult last_result_;
+  bool has_failed_ = false;
+  TaskScope tasks_;
+};
+
 Task<Status> apply_phase(Runtime& runtime, RecordApplier& applier, BackupStream& stream,
                          bool is_finished) {
-  ProgressLine progress;
-  RecordApplier::Selection selection;
-  while (true) {
-    RecordBatch batch = QFS_CO_TRY(co_await runtime.offload([&] { return read_batch(stream); }));
-    for (const auto& declaration : batch.base_directories) {
-      QFS_CO_TRY(co_await applier.declare_base_directory(declaration));
-    }
-    batch.groups.front().selection = selection;
-    for (const auto member : {&RecordGroup::records, &RecordGroup::late_records}) {
-      std::vector<Task<Status>> tasks;
-      for (RecordGroup& group : batch.groups) {
-        std::vector<backup::Record>& records = group.*member;
-        if (is_finished) std::erase_if(records, std::not_fn(holds_any<backup::DeclareDirectory>));
-        if (!records.empty()) tasks.push_back(apply_records(applier, records, group.selection));
-      }
-      QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
-    }
-    if (batch.ends_phase) co_return {};
-    selection = batch.groups.back().selection;
-    progress.show_text("Receiving: " + format_size(stream.get_offset()));
-  }
+  PhaseApplier phase(runtime, applier);
+  co_return co_await phase.apply_phase(stream, is_finished);
 }
 
 Task<Status> verify_totals(client::Client& client, BackupStream& stream, InodeId root) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -16,9 +17,10 @@
 namespace quorumfs::cli {
 namespace {
 
-// The reads of one batch run concurrently.
-constexpr size_t kMaxBatchSlotCount = 1024;
-constexpr uint64_t kMaxBatchSize = 64 * kMiB;
+// The reads of one batch run concurrently, and overlap those of the next batches.
+constexpr size_t kMaxBatchSlotCount = 512;
+constexpr uint64_t kMaxBatchSize = 16 * kMiB;
+constexpr size_t kMaxRunningBatchCount = 4;
 constexpr uint64_t kWindowSize = kMaxChunkSize;
 
 using RecordList = std::vector<backup::Record>;
@@ -30,19 +32,70 @@ struct Slot {
   DataPlanner::Window window;
 };
 
+struct Batch {
+  std::deque<Slot> slots;           // In stream order.
+  std::vector<Task<Status>> reads;  // Each fills at most one slot.
+  uint64_t size = 0;
+};
+
+// The steps that the batches take in order. Each has its result once it has ended or cannot begin.
+struct BatchProgress {
+  Future<Status> planned;
+  Future<Status> written;
+};
+
+struct BaseLink {
+  InodeId parent{};
+  std::string name;
+};
+
 bool continues_clone(const backup::CloneData& first, const backup::CloneData& second) {
   return first.offset + first.size == second.offset &&
          first.source_offset + first.size == second.source_offset && first.source == second.source;
 }
 
+// Its calls block, so they run on a worker thread, one after another.
+class RecordWriter {
+ public:
+  explicit RecordWriter(BackupStream stream) : stream_(stream) {}
+
+  // Returns the size of the stream.
+  Result<uint64_t> write_slots(const std::deque<Slot>& slots) {
+    for (const Slot& slot : slots) {
+      for (const backup::Record& record : slot.records) QFS_TRY(write_record(record));
+    }
+    return stream_.get_offset();
+  }
+
+ private:
+  // Holds a clone back, since the next one may continue it.
+  Status write_record(const backup::Record& record) {
+    const auto* clone = std::get_if<backup::CloneData>(&record);
+    if (clone != nullptr && pending_clone_ && continues_clone(*pending_clone_, *clone)) {
+      pending_clone_->size += clone->size;
+      return {};
+    }
+    if (pending_clone_) QFS_TRY(stream_.write_record(*std::exchange(pending_clone_, {})));
+    if (clone == nullptr) return stream_.write_record(record);
+    pending_clone_ = *clone;
+    return {};
+  }
+
+  BackupStream stream_;
+  std::optional<backup::CloneData> pending_clone_;
+};
+
 class BackupSender {
  public:
-  BackupSender(client::Client& client, const backup::Header& header, BackupStream& stream)
+  BackupSender(client::Client& client, const backup::Header& header, BackupStream stream)
       : client_(client),
-        stream_(stream),
+        writer_(std::make_shared<RecordWriter>(stream)),
         base_txid_(header.base ? header.base->txid : 0),
         target_txid_(header.snapshot.txid),
-        planner_(client, base_txid_, target_txid_) {}
+        planner_(client, base_txid_, target_txid_) {
+    last_batch_.planned.set_value({});
+    last_batch_.written.set_value({});
+  }
 
   Task<Status> send_records() {
     QFS_CO_TRY(co_await send_phase(&BackupSender::queue_removal));
@@ -54,7 +107,8 @@ class BackupSender {
     queue_directory(QFS_CO_TRY(co_await query_target(query::GetAttributes{})));
     QFS_CO_TRY(co_await send_phase(&BackupSender::queue_subdirectory));
     const DirectoryTotals totals = QFS_CO_TRY(co_await query_target(query::GetDirectoryTotals{}));
-    co_return stream_.write_record(backup::make_trailer(totals));
+    queue_record(backup::make_trailer(totals));
+    co_return co_await finish_batches();
   }
 
  private:
@@ -71,13 +125,13 @@ class BackupSender {
           change.base_path = QFS_CO_TRY(co_await declare_base_link(*link));
         }
         QFS_CO_TRY(co_await (this->*queue_change)(change));
-        if (is_batch_full()) QFS_CO_TRY(co_await flush_batch());
+        if (is_batch_full()) QFS_CO_TRY(co_await start_batch());
       }
       co_return {};
     };
     QFS_CO_TRY(co_await visit_changes(client_, {base_txid_}, target_txid_, queue_changes));
     queue_record(backup::Barrier{});
-    co_return co_await flush_batch();
+    co_return co_await finish_batches();
   }
 
   Task<Result<std::string>> declare_base_link(Location link) {
@@ -89,20 +143,26 @@ class BackupSender {
   Task<Status> declare_base_directory(InodeId directory) {
     std::vector<backup::DeclareBaseDirectory> declarations;
     while (base_directories_.insert(directory).second) {
-      const InodeId parent =
-          QFS_CO_TRY(
-              co_await client_.query({}, query::GetAttributes{{directory, ".."}}, base_txid_))
-              .inode;
-      const auto entries =
-          QFS_CO_TRY(co_await client_.list_directory({}, {parent}, false, base_txid_));
-      const auto entry = std::ranges::find(entries, directory, &DirectoryEntry::inode);
-      if (entry == entries.end()) {
+      if (!base_links_.contains(directory)) QFS_CO_TRY(co_await list_base_siblings(directory));
+      const auto link = base_links_.extract(directory);
+      if (!link) {
         co_return make_error(ErrorCode::corruption, "directory has no entry: inode={}", directory);
       }
-      declarations.push_back({directory, parent, entry->name});
-      directory = parent;
+      declarations.push_back({directory, link.mapped().parent, link.mapped().name});
+      directory = link.mapped().parent;
     }
     for (const auto& declaration : std::views::reverse(declarations)) queue_record(declaration);
+    co_return {};
+  }
+
+  Task<Status> list_base_siblings(InodeId directory) {
+    const InodeId parent =
+        QFS_CO_TRY(co_await client_.query({}, query::GetAttributes{{directory, ".."}}, base_txid_))
+            .inode;
+    auto entries = QFS_CO_TRY(co_await client_.list_directory({}, {parent}, false, base_txid_));
+    for (DirectoryEntry& entry : entries) {
+      if (S_ISDIR(entry.file_type)) base_links_[entry.inode] = {parent, std::move(entry.name)};
+    }
     co_return {};
   }
 
@@ -122,8 +182,8 @@ class BackupSender {
         base_txid_ != 0 && !is_removed && S_ISREG(file.mode) &&
         std::exchange(selected_inode_, file.inode) != file.inode) {
       const bool has_base = !change.base_path.empty();
-      if (has_base) reads_.push_back(read_truncation({file, change.base_path}, add_slot()));
-      reads_.push_back(planner_.examine_file(file, has_base));
+      if (has_base) batch_->reads.push_back(read_truncation({file, change.base_path}, add_slot()));
+      batch_->reads.push_back(planner_.examine_file(file, has_base));
     }
     co_return {};
   }
@@ -132,7 +192,8 @@ class BackupSender {
     if (change.kind == ChangeKind::removed) co_return {};
     const Attributes& file = change.attributes;
     const bool is_first_link = std::exchange(selected_inode_, file.inode) != file.inode;
-    if (is_first_link) reads_.push_back(read_selection({file, change.base_path}, add_slot()));
+    if (is_first_link)
+      batch_->reads.push_back(read_selection({file, change.base_path}, add_slot()));
     const std::string name(get_file_name(change.path));
     if (change.kind == ChangeKind::added) queue_record(backup::AddLink{change.directory, name});
     if (change.kind == ChangeKind::renamed) {
@@ -140,7 +201,7 @@ class BackupSender {
     }
     if (!is_first_link || S_ISDIR(file.mode)) co_return {};
     if (S_ISREG(file.mode)) QFS_CO_TRY(co_await queue_contents(change));
-    reads_.push_back(read_metadata(file.inode, add_slot()));
+    queue_metadata(file);
     co_return {};
   }
 
@@ -154,7 +215,12 @@ class BackupSender {
   void queue_directory(Attributes directory) {
     directory.move_count = 0;  // The stream's format does not have it.
     queue_record(backup::SelectFile{directory});
-    reads_.push_back(read_metadata(directory.inode, add_slot()));
+    queue_metadata(directory);
+  }
+
+  void queue_metadata(const Attributes& file) {
+    if (!file.has_xattrs) return queue_record(backup::SetMetadata{});
+    batch_->reads.push_back(read_metadata(file.inode, add_slot()));
   }
 
   Task<Status> queue_contents(const PathChange& change) {
@@ -173,10 +239,10 @@ class BackupSender {
       const uint64_t begin = QFS_CO_TRY(data_offset);
       if (has_base && begin > offset) queue_record(backup::PunchHole{offset, begin - offset});
       offset = std::min(align_down(begin, kWindowSize) + kWindowSize, file.size);
-      Slot& slot = slots_.emplace_back(Slot{.inode = file.inode, .window = {source}});
-      reads_.push_back(read_extents({begin, offset}, has_base, slot));
-      batch_size_ += offset - begin;
-      if (is_batch_full()) QFS_CO_TRY(co_await flush_batch());
+      Slot& slot = batch_->slots.emplace_back(Slot{.inode = file.inode, .window = {source}});
+      batch_->reads.push_back(read_extents({begin, offset}, has_base, slot));
+      batch_->size += offset - begin;
+      if (is_batch_full()) QFS_CO_TRY(co_await start_batch());
     }
     co_return {};
   }
@@ -226,20 +292,28 @@ class BackupSender {
   }
 
   // Adds the writes and clones of all extents of the batch.
-  Task<Status> read_windows() {
+  Task<Status> read_windows(Batch& batch, Future<Status> previous_plan, Future<Status> plan) {
     std::vector<DataPlanner::Window*> windows;
     std::vector<Task<Status>> reads;
-    for (Slot& slot : slots_) {
+    for (Slot& slot : batch.slots) {
       if (slot.window.extents.empty()) continue;
       windows.push_back(&slot.window);
       reads.push_back(read_data(slot));
     }
-    QFS_CO_TRY(co_await planner_.plan_windows(windows));
+    const auto counts = QFS_CO_TRY(co_await planner_.count_window_references(windows));
+    QFS_CO_TRY(co_await previous_plan);
+    planner_.plan_windows(windows, counts);
+    plan.set_value({});
     co_return co_await run_concurrently(std::move(reads));
   }
 
   Task<Status> read_data(Slot& slot) {
     for (const auto [begin, end] : slot.window.writes) {
+      const FileExtent& first = slot.window.extents.front();
+      if (first.file_offset == begin && first.inline_data.size() == end - begin) {
+        slot.records.emplace_back(backup::WriteData{begin, first.inline_data});
+        continue;
+      }
       const BufferChain pieces = QFS_CO_TRY(
           co_await client_.read_file({}, {slot.inode}, begin, end - begin, target_txid_));
       slot.records.emplace_back(backup::WriteData{begin, flatten_chain(pieces)});
@@ -248,57 +322,72 @@ class BackupSender {
     co_return {};
   }
 
-  RecordList& add_slot() { return slots_.emplace_back().records; }
+  RecordList& add_slot() { return batch_->slots.emplace_back().records; }
   void queue_record(backup::Record record) { add_slot().push_back(std::move(record)); }
   bool is_batch_full() const {
-    return std::max(slots_.size(), reads_.size()) >= kMaxBatchSlotCount ||
-           batch_size_ >= kMaxBatchSize;
+    return std::max(batch_->slots.size(), batch_->reads.size()) >= kMaxBatchSlotCount ||
+           batch_->size >= kMaxBatchSize;
   }
 
-  // The writes may block the event loop, because there is no session and no request in progress.
-  Task<Status> flush_batch() {
-    QFS_CO_TRY(co_await run_concurrently(std::exchange(reads_, {})));
-    QFS_CO_TRY(co_await planner_.select_base_chunks());
-    QFS_CO_TRY(co_await read_windows());
-    for (const Slot& slot : std::exchange(slots_, {})) {
-      for (const backup::Record& record : slot.records) QFS_CO_TRY(write_record(record));
+  // Fails if an earlier batch has failed.
+  Task<Status> start_batch() {
+    const BatchProgress previous = std::exchange(last_batch_, {});
+    running_batches_.emplace_back();
+    tasks_.spawn(run_batch(std::exchange(batch_, std::make_unique<Batch>()), previous, last_batch_,
+                           running_batches_.back()));
+    return wait_for_batches(kMaxRunningBatchCount - 1);
+  }
+
+  Task<Status> finish_batches() {
+    QFS_CO_TRY(co_await start_batch());
+    co_return co_await wait_for_batches(0);
+  }
+
+  Task<Status> wait_for_batches(size_t max_count) {
+    for (; running_batches_.size() > max_count; running_batches_.pop_front()) {
+      QFS_CO_TRY(co_await running_batches_.front());
     }
-    batch_size_ = 0;
-    progress_.show_text("Sending: " + format_size(stream_.get_offset()));
     co_return {};
   }
 
-  // Holds a clone back, since the next one may continue it.
-  Status write_record(const backup::Record& record) {
-    const auto* clone = std::get_if<backup::CloneData>(&record);
-    if (clone != nullptr && pending_clone_ && continues_clone(*pending_clone_, *clone)) {
-      pending_clone_->size += clone->size;
-      return {};
+  Task<> run_batch(std::unique_ptr<Batch> batch, BatchProgress previous, BatchProgress progress,
+                   Future<Status> result) {
+    const Status status = co_await send_batch(*batch, previous, progress);
+    for (const Future<Status>& future : {progress.planned, progress.written, result}) {
+      future.set_value(status);
     }
-    if (pending_clone_) QFS_TRY(stream_.write_record(*std::exchange(pending_clone_, {})));
-    if (clone == nullptr) return stream_.write_record(record);
-    pending_clone_ = *clone;
-    return {};
+  }
+
+  Task<Status> send_batch(Batch& batch, BatchProgress previous, BatchProgress progress) {
+    QFS_CO_TRY(co_await run_concurrently(std::move(batch.reads)));
+    QFS_CO_TRY(co_await planner_.select_base_chunks());
+    QFS_CO_TRY(co_await read_windows(batch, previous.planned, progress.planned));
+    QFS_CO_TRY(co_await previous.written);
+    const uint64_t size = QFS_CO_TRY(co_await client_.get_runtime().offload(
+        [writer = writer_, slots = std::move(batch.slots)] { return writer->write_slots(slots); }));
+    progress_.show_text("Sending: " + format_size(size));
+    co_return {};
   }
 
   client::Client& client_;
-  BackupStream& stream_;
+  const std::shared_ptr<RecordWriter> writer_;
   const Txid base_txid_;
   const Txid target_txid_;
   DataPlanner planner_;
-  std::optional<backup::CloneData> pending_clone_;
   InodeId selected_inode_{};
-  std::set<InodeId> base_directories_{kRootInode};  // Those that the receiver knows.
-  std::deque<Slot> slots_;                          // In stream order.
-  std::vector<Task<Status>> reads_;                 // Each fills at most one slot.
-  uint64_t batch_size_ = 0;
+  std::set<InodeId> base_directories_{kRootInode};            // Those that the receiver knows.
+  std::map<InodeId, BaseLink> base_links_;                    // Of the directories beside those.
+  std::unique_ptr<Batch> batch_ = std::make_unique<Batch>();  // It has not started yet.
+  BatchProgress last_batch_;
+  std::deque<Future<Status>> running_batches_;
   ProgressLine progress_;
+  TaskScope tasks_;
 };
 
 }  // namespace
 
 Task<Status> send_backup(client::Client& client, const backup::Header& header,
-                         BackupStream& stream) {
+                         BackupStream stream) {
   QFS_CO_TRY(stream.write_header(header));
   BackupSender sender(client, header, stream);
   co_return co_await sender.send_records();

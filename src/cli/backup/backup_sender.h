@@ -7,7 +7,6 @@ namespace quorumfs::cli {
 
 // Writes the whole stream that `header` describes. Its memory grows only with the number of
 // chunks that several files share.
-Task<Status> send_backup(client::Client& client, const backup::Header& header,
-                         BackupStream& stream);
+Task<Status> send_backup(client::Client& client, const backup::Header& header, BackupStream stream);
 
 }  // namespace quorumfs::cli

@@ -51,14 +51,18 @@ Task<Status> DataPlanner::find_base_sources(DeclareLink declare_link) {
   co_return {};
 }
 
-Task<Status> DataPlanner::plan_windows(std::span<Window* const> windows) {
+Task<Result<DataPlanner::ReferenceCounts>> DataPlanner::count_window_references(
+    std::span<Window* const> windows) {
   std::vector<ChunkId> ids;
   for (const Window* window : windows) {
     for (const FileExtent& extent : window->extents) {
       if (extent.inline_data.empty()) ids.push_back(extent.range.chunk.id);
     }
   }
-  const auto counts = QFS_CO_TRY(co_await count_references(std::move(ids), target_txid_));
+  return count_references(std::move(ids), target_txid_);
+}
+
+void DataPlanner::plan_windows(std::span<Window* const> windows, const ReferenceCounts& counts) {
   size_t count_index = 0;
   for (Window* window : windows) {
     for (const FileExtent& extent : window->extents) {
@@ -70,7 +74,6 @@ Task<Status> DataPlanner::plan_windows(std::span<Window* const> windows) {
       }
     }
   }
-  co_return {};
 }
 
 DataPlanner::BaseChunk& DataPlanner::add_range(BaseChunkMap& chunks, const ChunkRange& range) {
@@ -81,7 +84,7 @@ DataPlanner::BaseChunk& DataPlanner::add_range(BaseChunkMap& chunks, const Chunk
   return chunk;
 }
 
-Task<Result<std::optional<std::vector<uint64_t>>>> DataPlanner::count_references(
+Task<Result<DataPlanner::ReferenceCounts>> DataPlanner::count_references(
     std::vector<ChunkId> chunks, Txid view_txid) {
   auto counts = co_await count_chunk_references(client_, chunks, view_txid);
   if (!counts.has_error(ErrorCode::not_supported)) {
@@ -90,7 +93,7 @@ Task<Result<std::optional<std::vector<uint64_t>>>> DataPlanner::count_references
   if (base_txid_ != 0 && !std::exchange(has_warned_, true)) {
     print_to(stderr, "Warning: the stream may repeat data of its base: {}\n", counts.error());
   }
-  co_return std::optional<std::vector<uint64_t>>();
+  co_return ReferenceCounts();
 }
 
 Task<Status> DataPlanner::scan_base(InodeId begin_inode, InodeId end_inode,

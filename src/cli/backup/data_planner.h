@@ -32,8 +32,12 @@ class DataPlanner {
   Task<Status> select_base_chunks();
   Task<Status> find_base_sources(DeclareLink declare_link);
 
-  // `windows` are in the order of the stream.
-  Task<Status> plan_windows(std::span<Window* const> windows);
+  // One count for each chunk, or nullopt if the node is too old to answer.
+  using ReferenceCounts = std::optional<std::vector<uint64_t>>;
+
+  // The second call takes the result of the first, and all windows in the order of the stream.
+  Task<Result<ReferenceCounts>> count_window_references(std::span<Window* const> windows);
+  void plan_windows(std::span<Window* const> windows, const ReferenceCounts& counts);
 
  private:
   struct BaseChunk {
@@ -45,9 +49,7 @@ class DataPlanner {
 
   static BaseChunk& add_range(BaseChunkMap& chunks, const ChunkRange& range);
 
-  // Returns nullopt if the node is too old to answer.
-  Task<Result<std::optional<std::vector<uint64_t>>>> count_references(std::vector<ChunkId> chunks,
-                                                                      Txid view_txid);
+  Task<Result<ReferenceCounts>> count_references(std::vector<ChunkId> chunks, Txid view_txid);
   Task<Status> scan_base(InodeId begin_inode, InodeId end_inode, const DeclareLink& declare_link);
   Task<Status> add_base_source(const SegmentUser& file, const DeclareLink& declare_link);
   void plan_extent(Window& window, ChunkExtent extent, bool is_shared);

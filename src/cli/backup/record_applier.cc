@@ -174,11 +174,26 @@ Task<Status> RecordApplier::run_record(const backup::AddLink& link, Selection& s
     co_return co_await run_mutation_once(operation::Link{{selection.inode}, location},
                                          ErrorCode::already_exists);
   }
+  co_return co_await create_selected_file(link, {}, selection);
+}
+
+// An earlier attempt may have created the file without its data.
+bool RecordApplier::can_create_with_data(const Selection& selection,
+                                         const backup::WriteData& write) const {
+  return !options_.is_resumed && selection.inode == InodeId{} &&
+         S_ISREG(selection.file.attributes.mode) && write.offset == 0;
+}
+
+Task<Status> RecordApplier::create_selected_file(const backup::AddLink& link, Buffer data,
+                                                 Selection& selection) {
+  const Location location = QFS_CO_TRY(locate_link(link.directory, link.name));
+  const Attributes& model = selection.file.attributes;
   const Attributes file =
       QFS_CO_TRY(co_await create_file({.location = location,
                                        .mode = (model.mode & S_IFMT) | kInitialMode,
                                        .symlink_target = selection.file.symlink_target,
-                                       .device = model.device}));
+                                       .device = model.device},
+                                      std::move(data)));
   selection.inode = file.inode;
   // Only SetMetadata, which follows all writes, gives a new file the sender's modification time.
   selection.has_contents =
@@ -304,8 +319,8 @@ Location RecordApplier::locate_staged_directory(InodeId sender_inode) const {
   return {staging_directory_, std::to_string(to_underlying(sender_inode))};
 }
 
-Task<Result<Attributes>> RecordApplier::create_file(operation::Create create) {
-  const auto result = co_await lock_.run_mutation(create);
+Task<Result<Attributes>> RecordApplier::create_file(operation::Create create, Buffer data) {
+  const auto result = co_await lock_.run_mutation(create, std::move(data));
   if (options_.is_resumed && result.has_error(ErrorCode::already_exists)) {
     co_return co_await client_.query({}, query::GetAttributes{create.location});
   }

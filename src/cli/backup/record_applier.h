@@ -58,6 +58,10 @@ class RecordApplier {
   Task<Status> declare_base_directory(const backup::DeclareBaseDirectory& declaration);
   Task<Status> apply_record(const backup::Record& record, Selection& selection);
 
+  // Whether create_selected_file can take the place of an AddLink and the `write` after it.
+  bool can_create_with_data(const Selection& selection, const backup::WriteData& write) const;
+  Task<Status> create_selected_file(const backup::AddLink& link, Buffer data, Selection& selection);
+
  private:
   Task<Status> run_record(const backup::DeclareDirectory& declaration);
   Task<Status> run_record(const backup::RemoveLink& removal);
@@ -78,7 +82,7 @@ class RecordApplier {
   Task<Result<InodeId>> find_base_inode(std::string_view base_path);
   Location locate_staged_link(std::string_view base_path) const;
   Location locate_staged_directory(InodeId sender_inode) const;
-  Task<Result<Attributes>> create_file(operation::Create create);
+  Task<Result<Attributes>> create_file(operation::Create create, Buffer data = {});
   Task<Status> attach_link(Location staged_location, Location location);
   Task<Status> run_mutation(Operation operation, Buffer data = {});
 

@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include <deque>
@@ -71,15 +72,7 @@ class CacheWarmer {
         QFS_CO_TRY(co_await resolve_existing_operand(context, path));
     const Attributes root = *resolved.attributes;
     view_txid_ = resolved.view_txid;
-    QFS_CO_TRY(co_await warm_file(root.inode, root.mode));
-    while (!directories_.empty()) {
-      std::vector<Task<Status>> tasks;
-      for (; !directories_.empty() && tasks.size() < kMaxConcurrentDirectoryCount;
-           directories_.pop_back()) {
-        tasks.push_back(ignore_removal(warm_directory(directories_.back())));
-      }
-      QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
-    }
+    QFS_CO_TRY(co_await walk_tree(root));
     const auto current = co_await run_query(query::GetAttributes{{root.inode}});
     if (current.has_error(ErrorCode::stale_inode) || QFS_CO_TRY(current).link_count == 0) {
       co_return make_error(ErrorCode::not_found, "it was removed meanwhile");
@@ -102,31 +95,60 @@ class CacheWarmer {
         "the cache has evicted some of the records; page_cache_size may be too small");
   }
 
+  // No listing waits for the files of another one.
+  Task<Status> walk_tree(Attributes root) {
+    const absl::Cleanup cancel_tasks = [this] { tasks_.cancel_all(); };
+    if (!S_ISDIR(root.mode)) {
+      co_return co_await warm_file(root.inode, root.mode, co_await open_files_.acquire());
+    }
+    directories_.push_back(root.inode);
+    while (status_ && (!directories_.empty() || task_count_ > 0)) {
+      if (directories_.empty() || listing_count_ == kMaxConcurrentDirectoryCount) {
+        co_await walk_changed_.wait();
+        continue;
+      }
+      ++listing_count_;
+      spawn_task(warm_directory(directories_.back()));
+      directories_.pop_back();
+    }
+    co_return status_;
+  }
+
+  void spawn_task(Task<Status> task) {
+    ++task_count_;
+    tasks_.spawn(run_task(std::move(task)));
+  }
+
   // A file may be removed during the walk.
-  static Task<Status> ignore_removal(Task<Status> task) {
+  Task<> run_task(Task<Status> task) {
     const Status status = co_await task;
-    co_return status.has_error(ErrorCode::stale_inode) || status.has_error(ErrorCode::not_found)
-        ? Status()
-        : status;
+    if (status_ && !status.has_error(ErrorCode::stale_inode) &&
+        !status.has_error(ErrorCode::not_found)) {
+      status_ = status;
+    }
+    --task_count_;
+    walk_changed_.notify_all();
   }
 
   Task<Status> warm_directory(InodeId inode) {
+    const absl::Cleanup finish_listing = [this] { --listing_count_; };
     query::ListDirectory listing{.location = {inode}, .includes_attributes = true};
     for (DirectoryPage page; !page.is_last;) {
       page = QFS_CO_TRY(co_await run_query(listing));
-      std::vector<Task<Status>> tasks;
       for (const DirectoryEntry& entry : page.entries) {
-        tasks.push_back(ignore_removal(warm_file(entry.inode, entry.file_type)));
+        if (S_ISDIR(entry.file_type)) {
+          directories_.push_back(entry.inode);
+          walk_changed_.notify_all();
+        } else {
+          spawn_task(warm_file(entry.inode, entry.file_type, co_await open_files_.acquire()));
+        }
         listing.after_offset = entry.offset;
       }
-      QFS_CO_TRY(co_await run_concurrently(std::move(tasks)));
     }
     co_return {};
   }
 
-  Task<Status> warm_file(InodeId inode, uint32_t mode) {
-    if (S_ISDIR(mode)) directories_.push_back(inode);
-    const Semaphore::Permit permit = co_await open_files_.acquire();
+  Task<Status> warm_file(InodeId inode, uint32_t mode, Semaphore::Permit /*open_file*/) {
     if (S_ISLNK(mode)) QFS_CO_TRY(co_await run_query(query::ReadSymlink{{inode}}));
     if (!S_ISREG(mode)) co_return {};
     // A chunk disappears if the file is overwritten meanwhile.
@@ -186,6 +208,11 @@ class CacheWarmer {
   SegmentId oldest_cached_segment_{};
   uint64_t file_count_ = 0;
   uint64_t byte_count_ = 0;
+  size_t listing_count_ = 0;
+  size_t task_count_ = 0;  // Of the listings and the files.
+  Status status_;          // The first failure.
+  Notifier walk_changed_;
+  TaskScope tasks_;
 };
 
 Result<std::vector<NodeDescriptor>> select_caches(const AdminClient& admin,

@@ -1,5 +1,6 @@
 #include "fs/maintenance/invariant_checker.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <dirent.h>
 
 #include "base/text.h"
@@ -16,6 +17,9 @@ namespace quorumfs::fs {
 namespace {
 
 constexpr size_t kSliceRecordCount = 256;
+constexpr size_t kMaxKnownAncestorCount = 1'000'000;
+
+using InodeSet = absl::flat_hash_set<InodeId>;
 
 // What the records of one inode add up to.
 struct InodeTally {
@@ -58,8 +62,12 @@ uint64_t hash_usage(const Id& id, uint64_t count, uint64_t size) {
 
 class SliceChecker {
  public:
-  SliceChecker(btree::RecordSource& source, const TotalsByDirectory& unsettled, CheckState state)
-      : reader_(source), unsettled_(unsettled), state_(std::move(state)) {}
+  SliceChecker(btree::RecordSource& source, const TotalsByDirectory& unsettled,
+               InodeSet& known_ancestors, CheckState state)
+      : reader_(source),
+        unsettled_(unsettled),
+        known_ancestors_(known_ancestors),
+        state_(std::move(state)) {}
 
   CheckState check_slice() {
     const std::string begin = std::exchange(state_.next_key, {});
@@ -178,11 +186,21 @@ class SliceChecker {
       return;
     }
     if (id != kRootInode) check_link(id, inode->primary_link);
-    if (!inode->is_directory()) return;
-    if (const Status status = visit_ancestors(reader_, id, [](const Inode&) { return true; });
-        !status) {
-      add_problem("unreachable directory: inode={} cause={}", id, status.error());
-    }
+    if (inode->is_directory()) check_ancestors(id);
+  }
+
+  // Stops at an ancestor that an earlier walk has covered, so the depth of a tree costs nothing.
+  // Inodes are checked in ascending order, so the lowest of a cycle finds that cycle.
+  void check_ancestors(InodeId id) {
+    std::vector<InodeId> later_ancestors;
+    const Status status = visit_ancestors(reader_, id, [&](const Inode& ancestor) {
+      if (ancestor.id < id || known_ancestors_.contains(ancestor.id)) return false;
+      if (ancestor.id > id) later_ancestors.push_back(ancestor.id);
+      return true;
+    });
+    if (!status) return add_problem("unreachable directory: inode={} cause={}", id, status.error());
+    if (known_ancestors_.size() > kMaxKnownAncestorCount) known_ancestors_.clear();
+    known_ancestors_.insert(later_ancestors.begin(), later_ancestors.end());
   }
 
   void check_link(InodeId id, const Link& link) {
@@ -325,6 +343,7 @@ class SliceChecker {
 
   Reader reader_;
   const TotalsByDirectory& unsettled_;
+  InodeSet& known_ancestors_;  // They are reachable, which no repetition of a slice changes.
   CheckState state_;
 };
 
@@ -340,11 +359,13 @@ Task<Status> check_invariants(Runtime& runtime,
     return Result<TotalsByDirectory>(
         compute_unsettled_totals(reader).value_or(TotalsByDirectory()));
   }));
+  InodeSet known_ancestors;
   for (CheckState state; !state.next_key.empty();) {
     co_await yield_to_foreground(runtime);
     source = open_root();
     state = QFS_CO_TRY(co_await btree::run_read(*source, [&] {
-      return Result<CheckState>(SliceChecker(*source, unsettled, state).check_slice());
+      return Result<CheckState>(
+          SliceChecker(*source, unsettled, known_ancestors, state).check_slice());
     }));
     report = state.report;
   }

@@ -1,5 +1,7 @@
 #include "replication/chunks/chunk_repairer.h"
 
+#include <deque>
+
 #include "base/log.h"
 #include "base/text.h"
 #include "chunk/chunk_codec.h"
@@ -14,6 +16,7 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr uint64_t kRetryCountPerLostRetry = 10;
 
 constexpr size_t kScrubPageSize = 2048;
+constexpr size_t kConcurrentScrubPageCount = 2;
 constexpr int kScrubRetryCount = 2;
 constexpr size_t kMaxProblemCount = 100;
 
@@ -158,17 +161,26 @@ Task<Status> ChunkRepairer::scrub_table(ScrubProgress& progress) {
   const auto wait_for_outcome = [](PageRepair& page) -> Task<> {
     while (!page.outcome) co_await page.finished.wait();
   };
-  for (ChunkId next;;) {
-    const auto page = std::make_shared<PageRepair>();
-    Records& records = page->records;
-    records = QFS_CO_TRY(co_await table_.list_chunks(next, kScrubPageSize));
-    if (records.empty()) co_return {};
-    const ChunkId first = std::exchange(next, chunk::get_next_id(records.back().chunk));
-    std::erase_if(records, [&](const auto& record) { return record.birth_txid > txid; });
-    // The repair outlives a scrub that stops waiting for it, so no write or sync is cancelled.
-    tasks_.spawn(repair_page(page));
+  std::deque<std::shared_ptr<PageRepair>> pages;
+  for (std::optional<ChunkId> next = ChunkId();;) {
+    while (next && pages.size() < kConcurrentScrubPageCount) {
+      Records records = QFS_CO_TRY(co_await table_.list_chunks(*next, kScrubPageSize));
+      if (records.empty()) {
+        next.reset();
+        break;
+      }
+      const ChunkId first = std::exchange(*next, chunk::get_next_id(records.back().chunk));
+      std::erase_if(records, [&](const auto& record) { return record.birth_txid > txid; });
+      // The repair outlives a scrub that stops waiting for it, so no write or sync is cancelled.
+      pages.push_back(std::make_shared<PageRepair>(first, std::move(records)));
+      tasks_.spawn(repair_page(pages.back()));
+    }
+    if (pages.empty()) co_return {};
+    const std::shared_ptr<PageRepair> page = std::move(pages.front());
+    pages.pop_front();
     has_space = co_await wait_unless_disk_full(wait_for_outcome(*page));
-    if (!has_space) co_return co_await verify_table(first, txid, progress);
+    if (!has_space) co_return co_await verify_table(page->first, txid, progress);
+    const Records& records = page->records;
     const ChunkRestorer::Outcome& outcome = *page->outcome;
     progress.chunk_count += records.size();
     progress.chunk_bytes += sum_stored_sizes(records);

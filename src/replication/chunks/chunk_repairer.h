@@ -32,6 +32,7 @@ class ChunkRepairer {
   using Records = std::vector<fs::ChunkRecord>;
 
   struct PageRepair {
+    ChunkId first;
     Records records;
     std::optional<ChunkRestorer::Outcome> outcome;
     Notifier finished;
