@@ -22,13 +22,15 @@ std::span<const DiffRecord> select_records(std::span<const DiffRecord> records,
 
 // Applies the part of `diff` in `range`, which lies within one leaf. Returns the record count.
 //
-// The whole leaf takes the stamps, even if no record changes. Stamps are upper bounds, so this is
-// as safe as splitting the leaf at the bounds of `range`, and it keeps pages full.
+// The whole leaf takes the stamps. They are upper bounds, so this is as safe as splitting the leaf
+// at the bounds of `range`, and it keeps pages full. A leaf in which the sender has neither written
+// nor deleted a record stays shared with the snapshots.
 size_t edit_leaf(TreeState& state, const DiffRange& diff, KeyListReader& survivors,
                  const KeyRange& range) {
+  const auto records = select_records(diff.records, range);
+  if (records.empty() && !diff.lists_all_keys) return 0;
   LeafEditor editor(state);
   if (diff.max_txid > 0) editor.raise_stamps(range.begin, diff.max_txid, diff.deletion_txid);
-  const auto records = select_records(diff.records, range);
   if (diff.lists_all_keys) {
     editor.erase_records(range, [&](std::string_view key) {
       return !survivors.seek_key(key) &&

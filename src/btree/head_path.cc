@@ -63,7 +63,7 @@ void HeadPath::make_writable(size_t last_depth) {
       frame = &state_.cache.modify_frame(*frame, generation);
     } else {
       lock.lock();
-      frame = &state_.cache.copy_frame(*frame, state_.allocator.allocate_page(), generation);
+      frame = &state_.cache.copy_frame(*frame, state_.history.allocate_page(), generation);
       state_.history.release_page(pointer);
     }
     pointer.page_number = frame->page_number;

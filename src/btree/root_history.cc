@@ -94,6 +94,7 @@ void RootHistory::clear_head() {
 void RootHistory::revert_head(const PinnedRoot& root) {
   pin_head();
   head_ = *root;
+  reset_page_count(std::nullopt);
 }
 
 Generation RootHistory::discard_cleared_roots() {
@@ -135,7 +136,48 @@ std::vector<PinnedRoot> RootHistory::list_pinned_roots() const {
 }
 
 Frame& RootHistory::create_page() {
-  return cache_.create_frame(allocator_.allocate_page(), allocator_.get_generation());
+  return cache_.create_frame(allocate_page(), allocator_.get_generation());
+}
+
+PageNumber RootHistory::allocate_page() {
+  ++added_page_count_;
+  return allocator_.allocate_page();
+}
+
+std::optional<uint64_t> RootHistory::get_head_page_count() const {
+  if (!initial_page_count_) return std::nullopt;
+  return *initial_page_count_ + added_page_count_;
+}
+
+Task<Status> RootHistory::count_head_pages() {
+  const PinnedRoot root = pin_head();
+  const uint64_t replacement_count = replacement_count_;
+  int64_t page_count = 1 - added_page_count_;
+  for (std::vector<PagePointer> stack{root->pointer}; !stack.empty();) {
+    co_await runtime_.yield();
+    const PagePointer pointer = stack.back();
+    stack.pop_back();
+    PageLoader loader(cache_);
+    QFS_CO_TRY(co_await loader.run_until_loaded([&] {
+      Frame* const frame =
+          replacement_count_ == replacement_count ? loader.find_frame(pointer) : nullptr;
+      if (frame == nullptr || frame->get_page().is_leaf()) return;
+      const Page page = frame->get_page();
+      page_count += static_cast<int64_t>(page.get_entry_count());
+      for (size_t index = 0; page.get_level() > 1 && index < page.get_entry_count(); ++index) {
+        stack.push_back(page.get_child(index));
+      }
+    }));
+    if (replacement_count_ != replacement_count) co_return ErrorCode::retry;
+  }
+  initial_page_count_ = page_count;
+  co_return {};
+}
+
+void RootHistory::reset_page_count(std::optional<int64_t> page_count) {
+  added_page_count_ = 0;
+  initial_page_count_ = page_count;
+  ++replacement_count_;
 }
 
 bool RootHistory::is_exclusive(const PagePointer& pointer) const {
@@ -144,6 +186,7 @@ bool RootHistory::is_exclusive(const PagePointer& pointer) const {
 }
 
 void RootHistory::release_page(const PagePointer& pointer) {
+  --added_page_count_;
   const Generation newest_generation = get_newest_generation();
   if (pointer.birth_generation > newest_generation) {
     free_page(pointer.page_number);
@@ -155,6 +198,7 @@ void RootHistory::release_page(const PagePointer& pointer) {
 }
 
 void RootHistory::create_empty_head() {
+  reset_page_count(0);
   Frame& frame = create_page();
   frame.get_page().assign_entries(0, {});
   head_ = {.pointer = {frame.page_number, frame.birth_generation}};

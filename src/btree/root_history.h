@@ -49,6 +49,16 @@ class RootHistory {
   // Allocates a dirty, uninitialized page for the head.
   Frame& create_page();
 
+  // Only allocates its number.
+  PageNumber allocate_page();
+
+  // Returns nullopt from the opening of a checkpoint, or a revert_head, until count_head_pages
+  // ends.
+  std::optional<uint64_t> get_head_page_count() const;
+
+  // Reads the head's interior pages. Fails with `retry` if the head is replaced meanwhile.
+  Task<Status> count_head_pages();
+
   // True if neither a retained root nor a checkpoint refers to this page of the head.
   bool is_exclusive(const PagePointer& pointer) const;
 
@@ -71,6 +81,7 @@ class RootHistory {
 
   Generation get_newest_generation() const { return roots_.empty() ? 0 : roots_.rbegin()->first; }
   void free_page(PageNumber page_number);
+  void reset_page_count(std::optional<int64_t> page_count);
 
   Task<> run_reclaimer();
   Task<Status> reclaim_root(Generation generation);
@@ -83,6 +94,10 @@ class RootHistory {
   PageAllocator& allocator_;
   const std::function<void()> on_pages_freed_;
   Root head_;
+  // The head has the sum of both. The first counts its pages since it was last replaced.
+  int64_t added_page_count_ = 0;
+  std::optional<int64_t> initial_page_count_;
+  uint64_t replacement_count_ = 0;
   Generation clear_generation_ = 0;  // That of the last clear_head.
   std::map<Generation, RetainedRoot> roots_;
   std::optional<ReclaimedRoot> reclaimed_root_;

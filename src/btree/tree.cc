@@ -177,11 +177,21 @@ Txid Tree::get_checkpoint_txid() const { return state_->checkpoint_root->txid; }
 
 PinnedRoot Tree::pin_checkpoint_root() const { return state_->checkpoint_root; }
 
+Task<Status> Tree::count_live_pages() {
+  QFS_CO_TRY(state_->check_head_visible());
+  co_return co_await state_->history.count_head_pages();
+}
+
 TreeStatistics Tree::get_statistics() const {
   const TreeState& state = *state_;
   const size_t page_size = state.cache.get_page_size();
+  std::optional<uint64_t> live_bytes;
+  if (const auto count = state.history.get_head_page_count(); count && !state.receiver_base) {
+    live_bytes = *count * page_size;
+  }
   return {.page_size = page_size,
           .used_bytes = get_used_bytes(),
+          .live_bytes = live_bytes,
           .pending_free_bytes = state.allocator.get_pending_count() * page_size,
           .cached_bytes = state.cache.get_frame_count() * page_size,
           .dirty_bytes = state.cache.get_dirty_count() * page_size,

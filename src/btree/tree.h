@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "btree/pinned_root.h"
@@ -19,7 +20,9 @@ Status validate_changes(const ChangeSet& change_set);
 
 struct TreeStatistics {
   uint64_t page_size = 0;
-  uint64_t used_bytes = 0;          // Pages of the live tree and of all retained roots.
+  uint64_t used_bytes = 0;  // Pages of the live tree and of all retained roots.
+  // Pages of the live tree. Absent during a resync, and after a start until Tree::count_live_pages.
+  std::optional<uint64_t> live_bytes;
   uint64_t pending_free_bytes = 0;  // Reusable after the next checkpoint.
   uint64_t cached_bytes = 0;
   uint64_t dirty_bytes = 0;
@@ -82,6 +85,10 @@ class Tree {
   PinnedRoot pin_checkpoint_root() const;
 
   TreeStatistics get_statistics() const;
+
+  // Reads the interior pages of the live tree. Its size then follows each change. Fails with `busy`
+  // or `retry` if a resync interferes.
+  Task<Status> count_live_pages();
 
   // TreeState is private to this layer.
   TreeState& get_state() const { return *state_; }

@@ -14,6 +14,10 @@ constexpr Duration kPollInterval = 2ms;
 // For the pages that only checkpoints and pins hold.
 constexpr uint64_t kMaxTransientBytes = 256 * kMiB;
 
+// Changes under a snapshot copy each live page at most once, but may also split some.
+constexpr uint64_t kSlackDivisor = 8;
+constexpr uint64_t kMinSlackBytes = 256 * kMiB;
+
 // The pages of the running checkpoint, of the next one, and those that await the end of either
 // exist at once. So each may take only this part of the available space.
 constexpr uint64_t kNewPageDivisor = 8;
@@ -33,9 +37,12 @@ constexpr uint64_t kMaxUnmeasuredBytes = 2 * kGiB;
 
 }  // namespace
 
-ReserveLevels compute_reserve_levels(uint64_t disk_bytes, uint64_t tree_bytes) {
+ReserveLevels compute_reserve_levels(uint64_t disk_bytes, uint64_t tree_bytes,
+                                     uint64_t live_bytes) {
   const uint64_t margin = std::max(disk_bytes / 100, std::min(disk_bytes / 16, 32 * kMiB));
-  const uint64_t tree_level = tree_bytes + std::min(2 * tree_bytes, kMaxTransientBytes);
+  const uint64_t copy_bytes =
+      std::min(tree_bytes, live_bytes + std::max(live_bytes / kSlackDivisor, kMinSlackBytes));
+  const uint64_t tree_level = copy_bytes + std::min(2 * tree_bytes, kMaxTransientBytes);
   return {tree_level + 2 * margin, tree_level + margin, tree_level, margin};
 }
 
@@ -49,6 +56,7 @@ DiskReserve::DiskReserve(Runtime& runtime, Disk& disk, btree::Tree& tree,
       checkpointer_(checkpointer),
       on_measurement_(std::move(on_measurement)) {
   tasks_.spawn(measure_periodically());
+  tasks_.spawn(count_live_pages());
 }
 
 uint64_t DiskReserve::get_embedded_level() const {
@@ -103,11 +111,22 @@ Task<Status> DiskReserve::measure_space() {
   const btree::TreeStatistics tree = tree_.get_statistics();
   space.available_bytes -= std::min(space.available_bytes, tree.dirty_bytes + unwritten_size);
   space_ = space;
-  levels_ = compute_reserve_levels(space.total_bytes, tree.used_bytes);
+  if (tree.live_bytes) live_tree_bytes_ = tree.live_bytes;
+  levels_ = compute_reserve_levels(space.total_bytes, tree.used_bytes,
+                                   live_tree_bytes_.value_or(tree.used_bytes));
   const uint64_t free_bytes =
       space.available_bytes - std::min(space.available_bytes, levels_.snapshot_level);
   tree_size_limit_ = tree.used_bytes + std::max(free_bytes / kGrowthDivisor, kMinGrowthBytes);
   co_return {};
+}
+
+// The reserve of a tree within kMinSlackBytes does not depend on its live part.
+Task<> DiskReserve::count_live_pages() {
+  while (true) {
+    co_await space_measured_.wait();
+    if (tree_.get_used_bytes() <= kMinSlackBytes || tree_.get_statistics().live_bytes) continue;
+    if (co_await tree_.count_live_pages()) tree_grew_.notify_all();
+  }
 }
 
 Task<> DiskReserve::measure_periodically() {

@@ -1,8 +1,8 @@
 // Keeps enough of a full copy's disk free that deleting always frees space.
 //
 // Space returns only after a checkpoint, and a checkpoint needs space for the pages that changed.
-// Under a snapshot every changed page is a copy, so deleting everything can double the tree. The
-// reserve covers that, and this class bounds what one checkpoint has to write. See
+// Under a snapshot every changed page is a copy, so deleting everything can double the live tree.
+// The reserve covers that, and this class bounds what one checkpoint has to write. See
 // journal/disk-reserve.md.
 #pragma once
 
@@ -18,7 +18,8 @@ struct ReserveLevels {
   uint64_t margin = 0;          // The distance between two levels.
 };
 
-ReserveLevels compute_reserve_levels(uint64_t disk_bytes, uint64_t tree_bytes);
+// `tree_bytes` includes the pages of the snapshots, and `live_bytes` does not.
+ReserveLevels compute_reserve_levels(uint64_t disk_bytes, uint64_t tree_bytes, uint64_t live_bytes);
 
 class DiskReserve {
  public:
@@ -46,6 +47,7 @@ class DiskReserve {
   uint64_t get_embedded_level() const;
   Task<Status> measure_space();
   Task<> measure_periodically();
+  Task<> count_live_pages();
 
   Runtime& runtime_;
   Disk& disk_;
@@ -55,6 +57,7 @@ class DiskReserve {
   const std::function<void()> on_measurement_;
   std::optional<DiskSpace> space_;
   ReserveLevels levels_;
+  std::optional<uint64_t> live_tree_bytes_;  // The last that the tree has known.
   bool is_full_ = false;    // Something else than embedded chunks has filled the disk.
   bool is_in_use_ = false;  // As the volume states it.
   uint64_t new_page_limit_ = UINT64_MAX;

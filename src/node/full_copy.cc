@@ -121,6 +121,7 @@ Task<Status> FullCopy::run_scrub(ScrubProgress& progress) {
 void FullCopy::append_metrics(std::vector<Metric>& metrics) const {
   const btree::TreeStatistics tree = parts_.tree.get_statistics();
   metrics.emplace_back("tree_bytes", tree.used_bytes);
+  if (tree.live_bytes) metrics.emplace_back("tree_live_bytes", *tree.live_bytes);
   metrics.emplace_back("page_cache_bytes", tree.cached_bytes);
   metrics.emplace_back("page_reads_total", tree.page_read_count);
   metrics.emplace_back("page_writes_total", tree.page_write_count);

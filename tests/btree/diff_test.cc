@@ -27,6 +27,46 @@ TEST_P(DiffPropertyTest, ReplicasWithDifferentPageSizesConvergeThroughEachOther)
   }
 }
 
+// The leaves of the two trees have different bounds, since they were filled in different orders.
+TEST_P(DiffPropertyTest, SnapshotsOfACopyShareAsManyPagesAsThoseOfItsSource) {
+  constexpr uint64_t kKeyCount = 10'000;
+  ModeledTree source(simulation);
+  source.apply_changes(make_changes(0, kKeyCount, std::string(50, 'a')));
+  source.apply_changes(make_changes(0, kKeyCount, std::string(100, 'b')));
+  for (int round = 0; round < 30; ++round) {
+    Changes changes;
+    while (changes.size() < 20)
+      changes[make_key(random.draw_index(kKeyCount))] = std::string(100, 'c');
+    source.apply_changes(changes, {.creates_snapshot = true});
+  }
+  ModeledTree copy(simulation);
+  copy.resync_from(source);
+  copy.expect_valid_structure();
+  source.expect_valid_structure();
+  const auto get_history_bytes = [](const ModeledTree& node) {
+    const TreeStatistics statistics = node.tree->get_statistics();
+    return static_cast<double>(statistics.used_bytes - statistics.live_bytes.value());
+  };
+  RecordProperty("ratio", std::to_string(get_history_bytes(copy) / get_history_bytes(source)));
+  EXPECT_LT(get_history_bytes(copy), 1.1 * get_history_bytes(source));
+}
+
+TEST_P(DiffPropertyTest, LivePagesAreCountedWhileTheTreeChanges) {
+  ModeledTree node(simulation);
+  node.apply_random_changes(40);
+  ASSERT_TRUE(simulation.run_task(node.tree->write_checkpoint()));
+  node.lose_power();
+  ASSERT_TRUE(node.open_tree());
+  ASSERT_FALSE(node.tree->get_statistics().live_bytes);
+  const auto count_pages = [&]() -> Task<> { EXPECT_TRUE(co_await node.tree->count_live_pages()); };
+  TaskScope tasks;
+  tasks.spawn(count_pages());
+  node.apply_random_changes(20);
+  simulation.run_task(tasks.join_all());
+  ASSERT_TRUE(node.tree->get_statistics().live_bytes);
+  node.expect_valid_structure();
+}
+
 TEST_P(DiffPropertyTest, InterruptedDiffResumesWithLaterTarget) {
   ModeledTree source(simulation);
   ModeledTree destination(simulation);

@@ -255,6 +255,12 @@ void ModeledTree::expect_valid_structure() {
   }
   run_checked(checker.check_page(state.history.get_head().pointer, {}));
   EXPECT_EQ(state.allocator.get_used_count(), checker.get_page_count());
+
+  StructureChecker head_checker(state.cache);
+  run_checked(head_checker.check_page(state.history.get_head().pointer, {}));
+  if (const auto page_count = state.history.get_head_page_count()) {
+    EXPECT_EQ(*page_count, head_checker.get_page_count());
+  }
 }
 
 }  // namespace quorumfs::btree

@@ -15,6 +15,20 @@ bool awaits_finalization(const NodeStatus& status) {
          status.semantics_version < status.max_semantics_version;
 }
 
+// The volume's usage does not count the pages of the tree.
+void print_tree_history(const std::vector<NodeStatus>& nodes) {
+  constexpr double kMinShownBytes = 256 * kMiB;
+  const auto get_history_bytes = [](const NodeStatus& node) {
+    const double used_bytes = find_metric(node, "tree_bytes").value_or(0);
+    return used_bytes - find_metric(node, "tree_live_bytes").value_or(used_bytes);
+  };
+  const auto largest = std::ranges::max_element(nodes, {}, get_history_bytes);
+  if (largest == nodes.end() || get_history_bytes(*largest) < kMinShownBytes) return;
+  print_to(stdout, "Metadata: {} live, and {} only in snapshots and recent history, on {}.\n",
+           format_size(*find_metric(*largest, "tree_live_bytes")),
+           format_size(get_history_bytes(*largest)), largest->node.name);
+}
+
 }  // namespace
 
 Json convert_statuses_to_json(const std::vector<NodeStatus>& statuses) {
@@ -89,6 +103,7 @@ void print_cluster_status(const ClusterStatus& cluster) {
              format_size(usage->live_bytes), usage->inode_count, format_size(usage->snapshot_bytes),
              format_size(usage->reclaimable_bytes), format_size(usage->capacity_bytes));
   }
+  print_tree_history(cluster.nodes);
   const auto count_unreleased = [](const NodeStatus& node) {
     return find_metric(node, "unreleased_chunks").value_or(0);
   };

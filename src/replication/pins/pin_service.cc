@@ -229,7 +229,11 @@ bool PinService::has_expired(PinPurpose purpose, const Pin& pin) const {
   // Each page that only pins keep was replaced, so this bounds those of this pin and all later
   // ones.
   uint64_t page_bytes = get_written_bytes(tree_.get_statistics()) - pin.written_bytes;
-  if (purpose != PinPurpose::reader) page_bytes = std::min(page_bytes, pin.tree_bytes);
+  if (purpose == PinPurpose::history) {
+    page_bytes = std::min(page_bytes, tree_.get_used_bytes());  // Each may keep a whole tree.
+  } else if (purpose != PinPurpose::reader) {
+    page_bytes = std::min(page_bytes, pin.tree_bytes);
+  }
   // Without space for its next checkpoint a node could never free any.
   const uint64_t min_page_bytes = std::min(limits.min_page_bytes, available_bytes_ / 2);
   return now - pin.use_time >= limits.term || now - pin.create_time >= max_age ||
