@@ -9,6 +9,8 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
+import os
+import signal
 import statistics
 import threading
 import time
@@ -18,7 +20,8 @@ from typing import Any
 
 from harness import Cluster, run_command, wait_until
 from harness.bench import create_argument_parser, open_temporary_cluster
-from harness.disk import erase_disk
+from harness.disk import erase_disk, get_data_directory
+from harness.process import get_resident_bytes
 
 MIB = 2**20
 TIMEOUT = 7200
@@ -164,11 +167,99 @@ def run_catch_up(cluster: Cluster, size: int) -> None:
         load.result()
 
 
+def run_survivors(cluster: Cluster, size: int) -> None:
+    """Writes and deletes eight builds of `size` bytes, beside lasting files of 1% of that."""
+    cluster.start_all_nodes(masters=1, slaves=0, caches=0)
+    file_size, rate = 280_000, 1000
+    options = "create", f"--file-size={file_size}", f"--duration={size // file_size}ms"
+    with (
+        measure(cluster, scenario="survivors", written_bytes=8 * size) as report,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        for index in range(8):
+            assets = pool.submit(run_bench, cluster, f"a{index}", *options, f"--rate={rate / 100}")
+            run_bench(cluster, "build", *options, f"--rate={rate}")
+            assets.result()
+            cluster.run_client_command("rm", "--recursive", "/build")
+        paths = (get_data_directory(cluster, "master-1") / "chunks").glob("*.segment")
+        report["segment_files"] = len(list(paths))
+
+
+def run_start(cluster: Cluster, size: int) -> None:
+    """A master starts with 64 segment files for each MiB of `size`. They are empty placeholders."""
+    cluster.start_all_nodes(masters=5, slaves=0, caches=0)
+    cluster.stop_node("master-5")
+    directory, count = get_data_directory(cluster, "master-5") / "chunks", 64 * size // MIB
+    directory.mkdir(exist_ok=True)
+    for index in range(count):
+        (directory / f"{2**63 + index:016x}.segment").touch()
+    with measure(cluster, scenario="start", segment_files=count) as report:
+        cluster.recover_nodes("master-5")
+        report["memory_mib"] = get_resident_bytes(cluster.get_pid("master-5")) // MIB
+
+
+def count_slowness_handovers(cluster: Cluster) -> int:
+    logs = (cluster.get_log_path(name).read_text() for name in cluster.get_node_names("master"))
+    return sum(log.count("its CPU or its link is slow") for log in logs)
+
+
+def run_slow_sequencer(cluster: Cluster, size: int) -> None:
+    """The sequencer runs for 1 ms in each 20, beside one mutation per second and MiB of `size`."""
+    cluster.start_all_nodes(masters=5, slaves=0, caches=0)
+    sequencer, follower, *_ = cluster.rank_masters()
+    pid, log_path, rate = cluster.get_pid(sequencer), cluster.get_log_path(sequencer), size // MIB
+    options = "create", "--file-size=100", f"--rate={rate}", "--duration=15s", f"--nodes={follower}"
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        load = pool.submit(run_bench, cluster, "load", *options)
+        with measure(cluster, follower, scenario="slow-sequencer", rate=rate) as report:
+            log_size, deadline = len(log_path.read_text()), time.monotonic() + 10
+            while "resigned" not in log_path.read_text()[log_size:] and time.monotonic() < deadline:
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(0.019)
+                os.kill(pid, signal.SIGCONT)
+                time.sleep(0.001)
+            report["is_replaced"] = cluster.wait_for_sequencer() != sequencer
+        load.result()
+
+
+def run_busy_sequencer(cluster: Cluster, size: int) -> None:
+    """1,800 sessions saturate the masters, with one operation in flight for each MiB of `size`."""
+    cluster.start_all_nodes(masters=5, slaves=0, caches=0)
+    options = "--clients=1800", f"--concurrency={size // MIB}", "--size-divisor=1000"
+    with measure(cluster, scenario="busy-sequencer", concurrency=size // MIB) as report:
+        load = run_bench(cluster, "load", "studio", *options, "--files=20000", "--duration=20s")
+        report["ops_per_second"] = load["ops_per_second"]
+        report["takeovers"] = get_metric(cluster, "master-1", "takeovers_total")
+        report["handovers_for_slowness"] = count_slowness_handovers(cluster)
+
+
+def run_maintenance(cluster: Cluster, size: int, file_size: int) -> None:
+    cluster.start_all_nodes(masters=1, slaves=0, caches=1, cache_size=4 * size)
+    write_files(cluster, ["files"], file_size, size)
+    cluster.run_client_command("snapshot", "create", "first")
+    stream = cluster.directory / "stream"
+    commands: dict[str, list[str | Path]] = {
+        "send": ["backup", "send", "first", "--file", stream],
+        "warm": ["cache", "warm", "/files"],
+        "scrub": ["scrub"],
+        "receive": ["backup", "receive", "--file", stream, "--name=second", "/restored"],
+    }
+    for name, arguments in commands.items():
+        with measure(cluster, scenario=name, file_size=file_size, bytes=size):
+            cluster.run_client_command(*arguments, timeout=TIMEOUT)
+
+
 SCENARIOS: dict[str, Callable[[Cluster, int], None]] = {
     "backfill-large": lambda cluster, size: run_backfill(cluster, size, MIB, False),
     "backfill-small": lambda cluster, size: run_backfill(cluster, size, 8000, False),
     "backfill-scattered": lambda cluster, size: run_backfill(cluster, size, 8000, True),
     "catch-up": run_catch_up,
+    "survivors": run_survivors,
+    "start": run_start,
+    "slow-sequencer": run_slow_sequencer,
+    "busy-sequencer": run_busy_sequencer,
+    "maintenance-large": lambda cluster, size: run_maintenance(cluster, size, MIB),
+    "maintenance-small": lambda cluster, size: run_maintenance(cluster, size, 8000),
 }
 
 
