@@ -6,6 +6,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 ## Consensus and failover
 
 - [Election and failure detection](election.md)
+- [A sequencer that is slow but alive](slow-sequencer.md)
 - [Commit path and read barrier](commit-path.md)
 - [Alternatives on the commit and read paths, on real sockets](commit-path-alternatives.md)
 - [The latency of one commit](commit-latency.md)
@@ -58,6 +59,7 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [Pacing bulk connections](bulk-pacing.md)
 - [Backfill over a slow link](slow-link-backfill.md)
 - [Backfill beside clients](backfill-rate.md)
+- [Segment files that follow the stored bytes](segment-reuse.md)
 - [Deleting on a full disk](disk-reserve.md)
 - [Space and memory under overwriting](space-use.md)
 - [A disk cache on clients](client-disk-cache.md)
@@ -143,6 +145,8 @@ supersede it; [the documentation](../docs/README.md) describes the current produ
 - [How `cp` replaces a file](copy-replacement.md)
 - [Backup streams](backup-streams.md)
 - [Backups that keep the sharing](shared-backups.md)
+- [Pipelines for backup, scrub and cache warm](pipelined-maintenance.md)
+- [The pages that snapshots keep](snapshot-pages.md)
 - [From changed records to changed paths](snapshot-diff.md)
 - [Change summaries](change-summaries.md)
 - [What a watch cursor is](watch-cursors.md)

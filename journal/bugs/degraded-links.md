@@ -5,9 +5,8 @@
   other masters take over 1 s. After a firewall drops idle bulk connections, a large write takes over 8 s or fails.
 - **Cause.** Not confirmed. A lease lasts about 1 s, which is less than that round trip. Every entry passes the sequencer's link. An idle connection
   is not known to be dead until it is used.
-- **Not fixed.** No attempt is recorded. None of the three loses data or gives a wrong answer.
 - **Later: dropped connections are fixed.** Each copy of a write went to another dead connection, and waited there for its whole timeout. Now a transfer that has
   stalled for 1 s pings all bulk connections at once, and those that deliver nothing for 2 s are closed. That is skipped while any transfer moves, since a saturated
   link can silence a live connection. A ping before each use of an idle connection would cost a request each time, and find the dead ones only one by one.
-- **Test.** In `regressions/core`: `test_slow_commits_block_reads.py`, `test_slow_sequencer_link.py` and `test_dropped_bulk_connections.py`, which are
-  expected to fail.
+- **Later: a sequencer with a slow link [hands over](../slow-sequencer.md).** The reads behind slow commits are not fixed.
+- **Test.** In `regressions/core`: `test_slow_sequencer_link.py`, `test_dropped_bulk_connections.py`, and the expected failure `test_slow_commits_block_reads.py`.

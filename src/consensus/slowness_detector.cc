@@ -6,10 +6,10 @@ namespace quorumfs::consensus {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
-constexpr Duration kSampleLifetime = 800ms;
-constexpr Duration kMinSlowDuration = 700ms;
+constexpr Duration kSampleLifetime = 400ms;  // The last sample stays.
+constexpr Duration kMinSlowDuration = 900ms;
 
-// The sequencer's median round trip must exceed this multiple of the quorum's, plus this delay.
+// The sequencer's round trip must exceed this multiple of the quorum's, plus this delay.
 constexpr int kSlowFactor = 4;
 constexpr Duration kMinDelay = 4ms;
 
@@ -29,14 +29,15 @@ constexpr Duration kUnhealthyDuration = 1s;
 constexpr Duration kMinBackoff = 30s;
 constexpr Duration kMaxBackoff = 16min;
 
-// Requires a sample.
-Duration compute_median(const Peer& peer) {
+// Requires a sample. A probe that follows a late reply reaches the peer while it still runs, so
+// half of the samples of a slow one can be short.
+Duration compute_upper_quartile(const Peer& peer) {
   std::vector<Duration> durations;
   durations.reserve(peer.round_trips.size());
   for (const RoundTrip& round_trip : peer.round_trips) durations.push_back(round_trip.duration);
-  const auto middle = durations.begin() + (std::ssize(durations) - 1) / 2;
-  std::ranges::nth_element(durations, middle);
-  return *middle;
+  const auto quartile = durations.begin() + (std::ssize(durations) - 1) * 3 / 4;
+  std::ranges::nth_element(durations, quartile);
+  return *quartile;
 }
 
 }  // namespace
@@ -49,9 +50,11 @@ void SlownessDetector::run_step() {
   if (state_.now < check_time_ + kCheckInterval) return;
   const Duration interval = state_.now - std::exchange(check_time_, state_.now);
   for (auto& [id, peer] : state_.peers) {
-    std::erase_if(peer.round_trips, [this](const RoundTrip& round_trip) {
-      return round_trip.end_time < state_.now - kSampleLifetime;
-    });
+    std::vector<RoundTrip>& samples = peer.round_trips;
+    if (samples.empty()) continue;
+    samples.erase(samples.begin(),
+                  std::ranges::lower_bound(samples.begin(), samples.end() - 1,
+                                           state_.now - kSampleLifetime, {}, &RoundTrip::end_time));
   }
   state_.slow_sequencer = is_sequencer_slow() ? state_.sequencer : NodeId{};
   check_reports(interval);
@@ -60,14 +63,14 @@ void SlownessDetector::run_step() {
 bool SlownessDetector::is_sequencer_slow() const {
   const Peer* sequencer = state_.find_peer(state_.sequencer);
   if (sequencer == nullptr || sequencer->round_trips.empty()) return false;
-  const Duration delay = compute_median(*sequencer);
+  const Duration delay = compute_upper_quartile(*sequencer);
   if (delay <= kMinDelay ||
       (sequencer->round_trips.size() < kMinSampleCount && delay < kLongRoundTrip)) {
     return false;
   }
   return state_.has_quorum_with([&](const Peer& peer) {
     return &peer != sequencer && peer.detector.is_responsive() && !peer.round_trips.empty() &&
-           kSlowFactor * compute_median(peer) + kMinDelay < delay;
+           kSlowFactor * compute_upper_quartile(peer) + kMinDelay < delay;
   });
 }
 

@@ -149,12 +149,11 @@ TEST_F(DataTest, StoredChunkNeedsTheCurrentEpochAndAnOpenSegment) {
 }
 
 TEST_F(DataTest, ReopenedSegmentTakesOnlyChunksOfItsNewGeneration) {
-  const InodeId file = create_file("file");
   const Buffer encoded = chunk::encode_chunk(make_random_bytes(100'000));
   const SegmentId segment{UINT64_MAX};
   apply_commands({}, consensus::Membership{.epoch = 2});
   const auto write_chunk = [&](uint64_t generation, uint64_t index) {
-    ClientMutation write = make_mutation(root, operation::Write{{file}, index * kMiB});
+    ClientMutation write = root.make_mutation(Write{file, index * kMiB});
     ChunkReference chunk = chunk::describe_chunk(encoded.view()).value();
     chunk.id = {segment, chunk::get_generation_begin(generation) + index * kMiB};
     chunks[chunk.id] = encoded;
@@ -172,8 +171,7 @@ TEST_F(DataTest, ReopenedSegmentTakesOnlyChunksOfItsNewGeneration) {
   EXPECT_OUTCOME(success, write_chunk(1, 1));
 
   // A node may be removing the file of an empty segment.
-  EXPECT_OUTCOME(success, apply_command(make_mutation(
-                              root, operation::SetAttributes{.location = {file}, .size = 0})));
+  EXPECT_OUTCOME(success, run_mutation(operation::SetAttributes{.location = file, .size = 0}));
   apply_commands(
       {SealSegment{segment}, ReopenSegment{segment, 2, 9}, ReopenSegment{segment, 1, 9}});
   EXPECT_TRUE(read_segment().is_sealed);

@@ -83,7 +83,10 @@ class CountingSource : public btree::RecordSource {
 };
 
 // The parameter tells whether each directory is older than its parent.
-class DeepTreeCheck : public InvariantCheckerTest, public testing::WithParamInterface<bool> {};
+class DeepTreeCheck : public testing::TestWithParam<bool>, public TestVolume {
+ protected:
+  DeepTreeCheck() : TestVolume(/*miss_probability=*/0) {}
+};
 
 TEST_P(DeepTreeCheck, ReadsEachAncestorOnlyAFewTimes) {
   constexpr int kDepth = 300;

@@ -192,6 +192,7 @@ class SliceChecker {
   // Stops at an ancestor that an earlier walk has covered, so the depth of a tree costs nothing.
   // Inodes are checked in ascending order, so the lowest of a cycle finds that cycle.
   void check_ancestors(InodeId id) {
+    if (reader_.get_source().has_misses()) return;  // The slice will be repeated.
     std::vector<InodeId> later_ancestors;
     const Status status = visit_ancestors(reader_, id, [&](const Inode& ancestor) {
       if (ancestor.id < id || known_ancestors_.contains(ancestor.id)) return false;
