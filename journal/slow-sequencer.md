@@ -16,7 +16,7 @@ But a takeover under overload only moves the overload, and discards the work in 
 
 These were compared by reasoning. The rule that was built has five conditions:
 
-1. The upper quartile of a follower's round trips to the sequencer, over 400 ms, exceeds four times that to a quorum of the others by 4 ms. So slowness that most masters share counts for nothing.
+1. The upper quartile of a follower's round trips to the sequencer, over 400 ms, exceeds four times the 95th percentile of those to a quorum of the others by 4 ms. So slowness that most masters share counts for nothing.
 2. It has eight samples, or they are over 100 ms. Probes are that frequent only while work stalls, so an idle cluster stays as it is.
 3. A majority of the voters, without the sequencer, reports that for 900 ms.
 4. The sequencer is not busy: its loop is under 40% utilized or gets under a quarter of a core, and it sends under 25 MB/s of entries.
@@ -25,6 +25,7 @@ These were compared by reasoning. The rule that was built has five conditions:
 It then counts as unhealthy for 1 s, which makes it resign and ranks it last in the election.
 
 The first version took the median, and never fired for a paused process. The probe that follows a late reply arrives within the same turn, so every second sample is short.
+The second took the quartile of the other masters too, and handed over in `ToleratesShortPausesOfAllProcesses`: probes are frequent while the sequencer stalls, and so miss the pauses of the others.
 
 ## What remains
 

@@ -9,6 +9,12 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kSampleLifetime = 400ms;  // The last sample stays.
 constexpr Duration kMinSlowDuration = 900ms;
 
+// A probe that follows a late reply reaches the peer while it still runs, so half of the samples of
+// a slow sequencer can be short. Its delays also cause the probes, so those of the other masters
+// show in fewer samples.
+constexpr int kSequencerPercentile = 75;
+constexpr int kPeerPercentile = 95;
+
 // The sequencer's round trip must exceed this multiple of the quorum's, plus this delay.
 constexpr int kSlowFactor = 4;
 constexpr Duration kMinDelay = 4ms;
@@ -29,15 +35,14 @@ constexpr Duration kUnhealthyDuration = 1s;
 constexpr Duration kMinBackoff = 30s;
 constexpr Duration kMaxBackoff = 16min;
 
-// Requires a sample. A probe that follows a late reply reaches the peer while it still runs, so
-// half of the samples of a slow one can be short.
-Duration compute_upper_quartile(const Peer& peer) {
+// Requires a sample.
+Duration compute_percentile(const Peer& peer, int percent) {
   std::vector<Duration> durations;
   durations.reserve(peer.round_trips.size());
   for (const RoundTrip& round_trip : peer.round_trips) durations.push_back(round_trip.duration);
-  const auto quartile = durations.begin() + (std::ssize(durations) - 1) * 3 / 4;
-  std::ranges::nth_element(durations, quartile);
-  return *quartile;
+  const auto element = durations.begin() + (std::ssize(durations) - 1) * percent / 100;
+  std::ranges::nth_element(durations, element);
+  return *element;
 }
 
 }  // namespace
@@ -63,14 +68,14 @@ void SlownessDetector::run_step() {
 bool SlownessDetector::is_sequencer_slow() const {
   const Peer* sequencer = state_.find_peer(state_.sequencer);
   if (sequencer == nullptr || sequencer->round_trips.empty()) return false;
-  const Duration delay = compute_upper_quartile(*sequencer);
+  const Duration delay = compute_percentile(*sequencer, kSequencerPercentile);
   if (delay <= kMinDelay ||
       (sequencer->round_trips.size() < kMinSampleCount && delay < kLongRoundTrip)) {
     return false;
   }
   return state_.has_quorum_with([&](const Peer& peer) {
     return &peer != sequencer && peer.detector.is_responsive() && !peer.round_trips.empty() &&
-           kSlowFactor * compute_upper_quartile(peer) + kMinDelay < delay;
+           kSlowFactor * compute_percentile(peer, kPeerPercentile) + kMinDelay < delay;
   });
 }
 
@@ -88,10 +93,11 @@ void SlownessDetector::check_reports(Duration interval) {
   };
   if (is_saturated(interval) || !state_.is_sequencer() ||
       !state_.has_quorum_with(state_.log.get_membership(), false, finds_self_slow)) {
-    last_good_time_ = state_.now;
+    slow_time_.reset();
+    return;
   }
-  if (state_.now <
-      std::max(last_good_time_ + kMinSlowDuration, handover_time_ + handover_backoff_)) {
+  if (!slow_time_) slow_time_ = state_.now;
+  if (state_.now < std::max(*slow_time_ + kMinSlowDuration, handover_time_ + handover_backoff_)) {
     return;
   }
   const bool is_repeated = state_.now < handover_time_ + 2 * handover_backoff_;

@@ -28,7 +28,7 @@ class SlownessDetector {
   MonotonicTime check_time_ = state_.now;
   bool is_loop_busy_ = false;
   uint64_t checked_entry_size_ = 0;
-  MonotonicTime last_good_time_ = state_.now;  // When it was last no slow sequencer.
+  std::optional<MonotonicTime> slow_time_;  // Since when each check has found it slow.
   MonotonicTime handover_time_;
   Duration handover_backoff_{};
 };
