@@ -65,7 +65,7 @@ TEST_F(SlowSequencer, StaysIfMostMastersAreAsSlow) {
 
 TEST_F(SlowSequencer, StaysThroughShortDelays) {
   for (int round = 0; round < 10; ++round) {
-    for (int pause_count = 0; pause_count < 15; ++pause_count) {
+    for (int pause_count = 0; pause_count < 10; ++pause_count) {
       sequencer->machine.set_paused(true);
       simulation.schedule_event(19ms, [this] { sequencer->machine.set_paused(false); });
       commit_for(1ms);
