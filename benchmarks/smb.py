@@ -128,7 +128,7 @@ def create_inputs(cluster: Cluster, targets: list[Target]) -> None:
 
 
 def sum_metrics(cluster: Cluster) -> list[float]:
-    nodes = cluster.get_statuses().values()
+    nodes = [node for node in cluster.get_statuses().values() if node.role == "master"]
     names = ("mutations_total", "mutation_seconds_total", "queries_total")
     return [sum(node.metrics.get(name, 0) for node in nodes) for name in names]
 
@@ -153,7 +153,7 @@ def measure_job(cluster: Cluster, targets: list[Target], job: Job, names: list[s
         "limit_seconds": round(2 * statistics.median(seconds["local"]) + commit_seconds, 3),
         "required_commits": job.commit_count,
         "mutations": round(mutation_count / len(names)),
-        "queries": round(query_count / len(names)),
+        "master_queries": round(query_count / len(names)),
     }
     print(json.dumps(summary), flush=True)
 
@@ -187,8 +187,8 @@ def main() -> None:
         cluster = cleanup.enter_context(open_temporary_cluster(arguments.scratch_directory))
         directory = cluster.directory.parent
         directory.chmod(0o755)
-        cluster.start_all_nodes(slaves=0, caches=0)
-        mount = cluster.mount_node("master-1", "--hard", *arguments.mount_options)
+        cluster.start_all_nodes(slaves=0, caches=1)
+        mount = cluster.mount_node(None, "--hard", *arguments.mount_options)
         targets = [Target("local", directory / "local", directory)]
         targets.append(Target("studio", mount.path, directory))
         targets[0].path.mkdir()

@@ -291,7 +291,12 @@ TEST_P(PrefetchTest, SmallXattrsComeWithTheirFiles) {
     const InodeId inode = look_up(look_up(build, file.directory), file.name);
     return run_task(reader->query(caller, query::GetXattr{{inode}, name}));
   };
+  const auto list_xattrs = [&](const File& file) {
+    const InodeId inode = look_up(look_up(build, file.directory), file.name);
+    return run_task(reader->query({}, query::ListXattrs{{inode}})).value();
+  };
   for (const File& file : files) set_xattr(file, file.name);
+  mutate(operation::SetXattr{{build, "0/" + files.front().name}, "trusted.name"});
   mutate(operation::SetAttributes{{build, "0/" + files.back().name}, 0600});
   simulation.run_for(kMaxLag);
   const double query_count = count_queries([&] {
@@ -299,15 +304,16 @@ TEST_P(PrefetchTest, SmallXattrsComeWithTheirFiles) {
     for (const File& file : files) {
       EXPECT_EQ(get_xattr(file, "user.DOSATTRIB").value(), file.name);
       EXPECT_TRUE(get_xattr(file, "user.other").has_error(ErrorCode::no_attribute));
+      EXPECT_EQ(list_xattrs(file).size(), &file == &files.front() ? 2 : 1);
       simulation.run_for(50us);
     }
   });
   EXPECT_LT(query_count, files.size() / 2);
   EXPECT_TRUE(get_xattr(files.back(), "user.DOSATTRIB", {.uid = 1000, .gid = 1000})
                   .has_error(ErrorCode::access_denied));
-  set_xattr(files.front(), "changed");
+  set_xattr(files.back(), "changed");
   simulation.run_for(kMaxLag);
-  EXPECT_EQ(get_xattr(files.front(), "user.DOSATTRIB").value(), "changed");
+  EXPECT_EQ(get_xattr(files.back(), "user.DOSATTRIB").value(), "changed");
 }
 
 TEST_P(PrefetchTest, ATreeThatExceedsTheMemoryStillTakesFewRequests) {

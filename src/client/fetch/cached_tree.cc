@@ -16,6 +16,16 @@ bool is_ordinary_xattr_name(std::string_view name) {
          name.size() <= kMaxNameSize && name.find('\0') == std::string_view::npos;
 }
 
+// A node sends `user_xattrs` only if the file has no others than its ACLs.
+std::vector<std::string> list_xattr_names(const Attributes& file,
+                                          const std::vector<Xattr>& user_xattrs) {
+  std::vector<std::string> names;
+  if (file.has_access_acl) names.emplace_back(kAccessAclName);
+  if (file.has_default_acl) names.emplace_back(kDefaultAclName);
+  for (const Xattr& xattr : user_xattrs) names.push_back(xattr.name);
+  return names;
+}
+
 bool is_xattr_absent(const Attributes& file, std::string_view name) {
   if (name == kAccessAclName) return !file.has_access_acl;
   if (name == kDefaultAclName) return !file.has_default_acl;
@@ -196,6 +206,8 @@ std::optional<Result<QueryAnswer>> CachedTree::find_answer(const Caller& caller,
   } else if (const auto* list = std::get_if<query::ListXattrs>(&query)) {
     const auto file = find_file(list->location, F_OK);
     if (file && !file->has_xattrs) return QueryAnswer(std::vector<std::string>());
+    const std::vector<Xattr>* xattrs = file ? cache_.find_user_xattrs(*file) : nullptr;
+    if (xattrs != nullptr) return QueryAnswer(list_xattr_names(*file, *xattrs));
   } else if (const auto* find = std::get_if<query::FindRealName>(&query)) {
     const auto directory = find_file(find->directory, X_OK);
     const DirectoryNames* names = directory ? cache_.find_directory_names(*directory) : nullptr;

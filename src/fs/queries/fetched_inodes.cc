@@ -109,17 +109,22 @@ class InodeFetcher {
     return fetched;
   }
 
-  std::vector<Xattr> read_user_xattrs(const Inode& inode) {
+  // Returns nullopt if `inode` has others than those and its ACLs, so that clients can list them
+  // all.
+  std::optional<std::vector<Xattr>> read_user_xattrs(const Inode& inode) {
     static_assert(kMaxAttachedXattrBytes <= kBlobPartSize, "each value must be one record");
-    std::vector<Xattr> xattrs;
-    reader_.scan_prefix(
-        make_key(inode.id, InodePart::xattr), [&](KeyParser key, std::string_view value) {
-          if (const std::string_view name = key.read_string(); name.starts_with("user.")) {
-            xattrs.push_back({std::string(name), std::string(value)});
-            detail_size_ += name.size() + value.size();
-          }
-          return true;
-        });
+    std::optional<std::vector<Xattr>> xattrs(std::in_place);
+    const auto add_xattr = [&](KeyParser key, std::string_view value) {
+      const std::string_view name = key.read_string();
+      if (name.starts_with("user.")) {
+        xattrs->push_back({std::string(name), std::string(value)});
+        detail_size_ += name.size() + value.size();
+      } else if (!is_acl_name(name)) {
+        xattrs.reset();
+      }
+      return xattrs.has_value();
+    };
+    reader_.scan_prefix(make_key(inode.id, InodePart::xattr), add_xattr);
     return xattrs;
   }
 
