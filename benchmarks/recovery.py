@@ -183,6 +183,7 @@ def run_survivors(cluster: Cluster, size: int) -> None:
             cluster.run_client_command("rm", "--recursive", "/build")
         paths = (get_data_directory(cluster, "master-1") / "chunks").glob("*.segment")
         report["segment_files"] = len(list(paths))
+    cluster.run_client_command("scrub", timeout=TIMEOUT)
 
 
 def run_start(cluster: Cluster, size: int) -> None:

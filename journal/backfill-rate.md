@@ -51,3 +51,6 @@ varied from 390 to 815 MB/s. The times include the slave's start and its resync.
 | 0.4 GB in chunks of 8 kB, of which as many were deleted | 55 | 98 |
 
 The client's quiet p99 varied from 10 to 114 ms, so these runs show nothing about latency.
+
+On tmpfs, whose copy rate was 1,418 MB/s, 0.3 GB of those scattered chunks took 3.2 s with the start, or 94 MB/s. That **misses** the aim of half the limit, and was not profiled. A slave that had missed 0.3 GB
+was complete after 3.3 s, beside writes of 78 MB/s.

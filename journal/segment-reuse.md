@@ -29,6 +29,15 @@ All but the last were rejected by reasoning, and not built.
 A node lists its directory once instead of four times, and waits at most 1 s for the stamps. Any use of a file loads its stamp first. Otherwise a file that was replaced after
 a write would be compared with its own stamp. A master that has not read them all serves once a majority of its peers has proved its data.
 
+## Results
+
+`scripts/benchmark recovery` on tmpfs, one run each of builds without the profile, on a machine with a load average of 40 to 100.
+
+| Case | Result |
+| --- | --- |
+| 13.4 GB, or 50 segments, in eight builds that are deleted in turn | 25 files |
+| One of five masters starts with 256,000 empty segment files | It serves after 2.2 s, in 131 MiB |
+
 ## What remains
 
 - Segments of embedded chunks are not reused. Apply names them, and their compacted files have a fixed layout.

@@ -29,6 +29,9 @@ In the simulator, the paused sequencer is replaced after 1.0 s. In 20,000 random
 The first version took the median, and never fired for a paused process. The probe that follows a late reply arrives within the same turn, so every second sample is short.
 The second took the quartile of the other masters too, and handed over in `ToleratesShortPausesOfAllProcesses`: probes are frequent while the sequencer stalls, and so miss the pauses of the others.
 
+With real processes and builds without the profile, on a machine with a load average of 40 to 100, it resigned after 1.3 s. 1,800 sessions that saturated five masters on eight shared cores for 20 s caused no takeover.
+Each is one run of `scripts/benchmark recovery`. No run had 1,800 mounts.
+
 ## What remains
 
 A core that is merely slower, and a link that carries over 25 MB/s, look like load. A follower that is slow is still a candidate, and is replaced again if it wins.
