@@ -42,6 +42,43 @@ A match shows in the time of a write and in its extents, to the byte. So the sou
 
 A reader fetches whole blocks of 64 KiB. Each write therefore gives up the matches in its least used blocks, until at most a fifth of what a reader fetches for it is waste.
 
+## Results
+
+`scripts/benchmark next_build` on five masters, with an unprofiled build. The archives hold every fifth file of `supertuxkart-data`, or every third in the last row, and end at 148 to 424 MB.
+Each of 40 generations replaces or inserts members, whose bytes are real assets with their byte values permuted. Only two generations are kept. Sizes are in percent of the archive.
+The target for each generation is twice its new bytes plus 2%, and for a cold read 125%.
+
+| Archive, changed members, writes | New: mean | Stored: mean | Fetched with a disk cache: mean | The worst generation's fetch, of its target | Cold read of the last |
+| --- | --- | --- | --- | --- | --- |
+| zip, 1%, 1 MiB | 0.97 | 1.05 | 1.21 | 0.50 | 103.6 |
+| tar, 5%, 1 MiB | 4.41 | 4.38 | 5.07 | 0.53 | 103.1 |
+| tar, 1%, 128 KiB | 0.98 | 1.41 before compression | 1.49 | 0.49 | 100.6 |
+| zip, 5%, 128 KiB | 4.47 | 4.71, less any concurrent compaction | 5.82 | 0.58 | 100.8 |
+
+In shorter runs with 3%, `cp` stored 4.11 for 4.10 new, `sync` 4.45 for 4.30, and writes of 10 KiB with `--writeback` 1.68 for 1.67.
+
+The rates are in MB/s, through a default mount on an otherwise idle machine with 32 cores and one disk. The builds alternated three times, and neither was profiled.
+
+| Next build, 3% changed | `b312074` | Now | Ratio of the medians |
+| --- | --- | --- | --- |
+| tar in writes of 1 MiB | 132, 133, 117, 116, 124, 132 | 156, 169, 173, 172, 151, 171 | 1.33 |
+| zip in writes of 128 KiB | 47, 48, 42, 50, 46, 46 | 76, 80, 86, 79, 85, 77 | 1.71 |
+
+That **misses** the aim of 2. The writer still sends every byte, and waits for a commit after each write and after each tail. The steps of a matched write were not timed separately, and it was not measured on separate machines.
+
+| New data with `dd`, 18 files of 128 MiB | `match_index_size = 0`: median (range) | Default |
+| --- | --- | --- |
+| Writes of 1 MiB | 129.5 (80 to 164) | 133.5 (78 to 157) |
+| Writes of 128 KiB | 37 (27 to 45) | 35.5 (28 to 41); 11% slower in the worst of three runs |
+
+On a loaded machine, the scan for anchors took 0.31 ms for each MiB when the compiler vectorized it, and 0.17 ms with vector types.
+
+## What remains
+
+- A clone has no anchors, and neither has a file that `sync` has assembled from its base. Once the original is deleted, the next plain copy is stored whole.
+- The limit on waste applies only to matched writes, and not to clones.
+- A file that only a snapshot holds is no source, so copying a build over its predecessor stores all of it.
+
 ## The tails of unaligned writes
 
 The first run of 40 generations in writes of 1 MiB missed its target: with 0.13% new, generation 37 stored 3.05%, and the excess grew with each generation. The limit on waste was
