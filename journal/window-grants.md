@@ -70,18 +70,38 @@ The first directed tests caught too little, because their own earlier calls made
 
 ## Measurements
 
-`scripts/benchmark jobs --trees headers --files 2000 --reader-uid 1001`, with unprofiled builds on four cores of Linux 7.3, at load averages of 50 to 200. Only the counts are reliable.
+`scripts/benchmark jobs --trees headers --files 2000`, with unprofiled builds on four shared cores of Linux 7.3, at load averages of 50 to 200. The ranges cover all runs of strict and writable lagging mounts.
+The uncached mount is a strict one under leases. Load raises the counts too, since a timeout then covers fewer calls.
 
-| Requests for each file | No caching | Directories and absent names | Also the attributes of files |
-| --- | --- | --- | --- |
-| `cp -r` out | 39.9 | 14.4 to 14.7 | 13.1 to 13.4 |
-| `git status` | 14.6 | 2.9 to 3.2 | The same |
-| The compilation | 1,214 | 145 to 151 | 139 to 146 |
+| Requests for each file | Uncached | Directories and absent names | Also the attributes of files | Read-only lagging |
+| --- | --- | --- | --- | --- |
+| `cp -r` out, as the owner | 28.7 | 11.2 to 11.4 | 9.8 to 10.9 | 5.3 |
+| `cp -r` out, as another user | 39.9 | 14.4 to 14.7 | 12.8 to 14.6 | 8.5 |
+| `git status` again, as another user | 14.6 | 2.9 | 2.8 to 2.9 | 0.3 |
+| The compilation, as another user | 1,214 | 145 to 151 | 139 to 156 | 106 to 109 |
+| The game's start, as another user | 27.7 | 5.6 | 5.5 to 6.1 | 3.1 to 3.4 |
 
-A file's attributes gained nothing at first, because each open invalidated them to update the kernel's size.
+A file's attributes gained nothing at first, because each open invalidated them to update the kernel's size. The two runs of `cp -r` above 14 took four times as long as the others.
+
+Seconds of single runs, the first and a repeated one. They are rough:
+
+| Job | ext4 | Uncached | Strict, cached | Read-only lagging |
+| --- | --- | --- | --- | --- |
+| The compilation, as the owner | 2.0; 1.6 | 6.1; 6.2 | 2.0; 2.3 | 2.0; 1.7 |
+| The same as another user | 1.2; 1.3 | 7.4; 6.8 | 2.3; 2.5. Under more load, 4.7; 4.3 | 2.4; 2.6 |
+| The game's start, as the owner | 0.57; 0.45 | 5.0; 3.0 | 1.4; 1.0 | 1.2; 0.56 |
+| The same as another user | 0.49; 0.52 | 4.0; 3.2 | 1.8; 1.4 | 1.2; 0.87 |
+
+On this kernel, another user sends one GETXATTR for each absolute path, on read-only mounts too, and none for a relative one. That is half of the game's remaining requests, and two thirds of the compiler's.
+Presumably the kernel never caches the ACL of the root, whose inode it creates before it has learned that the filesystem has ACLs.
+
+Four processes, two of them with a low priority on one core, checked names and attributes 7.6 million times on real mounts. Meanwhile 215 renames and changes of groups ran, most while the daemon,
+the supervisor, both or the read node were paused, or just after the daemon or the supervisor was killed. No answer was stale.
 
 ## What remains
 
+- Each `stat` of a file costs a LOOKUP and a GETATTR. The LOOKUP could grant the attributes if the kernel has the inode already. But if it has just evicted that, no invalidation voids the reply, and a
+  starved `open` with `O_PATH` would then get an old `fstat`.
 - The search for a process that entered a cached directory races with the other host's rename once the writer stops waiting, after about 250 ms. `getcwd` is then old until the search has ended.
 - Two faults at once, such as a starved caller while the daemon and the supervisor are paused, can leave attributes valid for 20 ms too long.
 - The simulator translates requests by itself, so the chains and the records of granted names are tested only on real mounts.
