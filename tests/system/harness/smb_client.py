@@ -9,6 +9,7 @@ from samba.samba3 import libsmb_samba_internal, param
 SHARING_VIOLATION = 0xC0000043
 READ_WRITE_ACCESS = 0x12019F
 OPEN_IF = 3
+DISCONNECT_TIMEOUT_MILLISECONDS = 200
 
 
 class SmbError(Exception):
@@ -41,6 +42,11 @@ class SmbConnection:
         with translate_errors():
             self._connection = libsmb_samba_internal.Conn(address, share, parameters, credential)
         self._connection.settimeout(timeout * 1000)
+
+    def __del__(self) -> None:
+        """Samba's destructor waits for a reply, and may run only after the server was killed."""
+        if hasattr(self, "_connection"):
+            self._connection.settimeout(DISCONNECT_TIMEOUT_MILLISECONDS)
 
     def open_exclusively(self, name: str) -> int:
         """Creates the file if it is absent, and shares no access with other opens."""
