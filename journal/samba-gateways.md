@@ -31,6 +31,8 @@ The first script replaced the mount in `monitor`. The tests with pauses found tw
 the gateway never served again. And a returning gateway counts as healthy, so it took its address, lost it at the next `monitor`, and took it again. The script now also runs in `recovered`,
 and continues from any state. Without `--fail-stop`, the test with a partition reads the delayed write instead of the later save.
 
+Once, a paused leader began a recovery on its return, and aborted it when it learned of its successor. Both gateways were then healthy, but one kept both addresses. So the script requests a new assignment after each return.
+
 ## The lock test
 
 | Option | Requests | Cost |
