@@ -23,7 +23,9 @@ class ConfinedClientTest : public ClientFixture {
     InodeId symlink{};
   };
 
-  ConfinedClientTest() : ClientFixture({.master_count = 3, .slave_count = 1, .cache_count = 1}) {
+  explicit ConfinedClientTest(Confinement confinement = {"/projects/own", 2000, 2999})
+      : ClientFixture({.master_count = 3, .slave_count = 1, .cache_count = 1}),
+        machine(cluster.add_client_machine(CredentialRole::read_write, std::move(confinement))) {
     snapshot_txid = mutate(operation::CreateSnapshot{"snapshot"}).txid;
     QFS_ASSERT(cluster.wait_for_convergence());
   }
@@ -127,8 +129,7 @@ class ConfinedClientTest : public ClientFixture {
   const Project own = create_project("own");
   const Project other = create_project("other");
   Txid snapshot_txid = 0;
-  SimulatedMachine& machine = cluster.add_client_machine(CredentialRole::read_write,
-                                                         Confinement{"/projects/own", 2000, 2999});
+  SimulatedMachine& machine;
   const std::unique_ptr<client::Client> client = cluster.create_client(machine, {});
   SessionId session{};
   uint64_t sequence = 0;
@@ -295,7 +296,17 @@ TEST_F(ConfinedClientTest, NoNodeHashesOrReadsAFileOutside) {
   }
 }
 
-TEST_F(ConfinedClientTest, NoStepOfABatchLeavesItsDirectory) {
+TEST_F(ConfinedClientTest, RangeOfUidsGetsNoExclusiveLease) {
+  EXPECT_TRUE(send_operation(operation::AcquireSubtree{own.directory, fs::kMaxSemanticsVersion})
+                  .has_error(ErrorCode::not_supported));
+}
+
+class ConfinedClientWithAllUidsTest : public ConfinedClientTest {
+ protected:
+  ConfinedClientWithAllUidsTest() : ConfinedClientTest({"/projects/own"}) {}
+};
+
+TEST_F(ConfinedClientWithAllUidsTest, NoStepOfABatchLeavesItsDirectory) {
   using namespace operation;
   EXPECT_TRUE(send_operation(AcquireSubtree{other.directory, fs::kMaxSemanticsVersion})
                   .has_error(ErrorCode::stale_inode));
