@@ -36,6 +36,7 @@ after the lease's term. The stream uses at most half of the room that the last b
 - **Every rename of a directory, or between directories, is a barrier.** A program cannot know where the lease ends. rsync's renames within a directory are not.
 - **Removals start a lease after the third in a row**, and it moves to the parent as the walk climbs. The last `rmdir` of `rm -r` is outside the lease, and so a barrier.
 - **No file data is read from the backlog.** A read waits for the file's last change, and then takes the ordinary path.
+- **The buffers of `--writeback` are not used.** They are outside the stream: a marker file was committed before an earlier buffered write, and barriers missed its failure.
 - **Only strict mounts.** A lagging view would have to merge two histories.
 - A lease that ends after fewer than 16 changes doubles the number of changes before the next, so two hosts in one directory do not recall each other in turn.
 

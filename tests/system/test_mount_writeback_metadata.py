@@ -222,6 +222,19 @@ def test_barriers_make_all_earlier_changes_durable(cluster: Cluster) -> None:
                 os.kill(pid, signal.SIGCONT)
 
 
+def test_write_to_an_older_file_keeps_its_order_and_reports_its_failure(cluster: Cluster) -> None:
+    root, other_root = cluster.mount_node(None, OPTION).path, cluster.mount_node().path
+    (other_root / "limited").mkdir()
+    (other_root / "limited/file").touch()
+    cluster.run_client_command("quota", "set", "/limited", "--size", "1KiB")
+    with open_descriptor(root / "limited/file", os.O_WRONLY) as descriptor:
+        os.write(descriptor, b"data")
+        (root / "done").touch()
+        assert (other_root / "limited/file").read_bytes() == b"data"
+        with expect_errno(errno.EDQUOT):
+            os.write(descriptor, bytes(2000))
+
+
 def test_killed_daemon_leaves_a_prefix_and_reports_the_loss(cluster: Cluster) -> None:
     mount, other_root = cluster.mount_node(None, OPTION), cluster.mount_node().path
     for attempt in itertools.count():

@@ -55,8 +55,9 @@ Task<Result<fuse_write_out>> write_file(Request& request, const char* data, uint
     co_return fuse_write_out{size};
   }
   const bool is_synchronous = (info.flags & (O_DSYNC | O_DIRECT)) != 0;
-  const bool may_buffer = request.mount.buffers_writes && !is_synchronous &&
-                          !has_staged_writes(request.mount, request.node.inode);
+  // A buffer is outside the stream of staged changes, so later ones could pass it.
+  const bool may_buffer =
+      request.mount.buffers_writes && !is_synchronous && request.mount.staging == nullptr;
   const bool appends = co_await is_append(request, file, offset, info.flags);
   QFS_CO_TRY(co_await cache.write_file(request.upcall, file, offset, std::move(bytes), appends,
                                        may_buffer));
