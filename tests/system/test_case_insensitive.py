@@ -221,3 +221,19 @@ def test_upgraded_cluster_refuses_old_mounts_only_those_directories(
             with expect_errno(errno.EACCES):
                 (old_root / name / "file").stat()
     cluster.run_client_command("scrub")
+
+
+@pytest.mark.parametrize("options", [[], ["--atomic"]], ids=["in_place", "atomic"])
+def test_sync_deletes_no_spelling_of_an_excluded_path(
+    cluster: Cluster, scratch_directory: Path, options: list[str]
+) -> None:
+    top = write_files(cluster.mount_node().path / "top", {"Config/user.ini": "a", "Config/x": ""})
+    source = write_files(scratch_directory / "source", {"config/default.ini": "b"})
+    command = ["sync", "--delete", "--exclude", "/Config/user.ini", *options]
+    for _ in range(2):  # The first run changes the directory's spelling.
+        cluster.run_client_command(*command, source, "quorumfs:/top")
+        assert describe_tree(top) == {
+            "config": True,
+            "config/user.ini": "a",
+            "config/default.ini": "b",
+        }

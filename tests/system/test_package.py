@@ -59,4 +59,7 @@ def test_package_has_mount_helper_man_page_and_completion(prefix: Path) -> None:
         return result.stdout.split()
 
     assert complete_words("cluster", "st") == ["status", "start", "stop"]
-    assert complete_words("cluster", "up", "--dir", "d", "--ma") == ["--masters"]
+    assert complete_words("cluster", "up", "--dir", "d", "--ma") == [
+        "--masters",
+        "--match-index-size",
+    ]

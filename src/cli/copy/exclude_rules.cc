@@ -17,16 +17,17 @@ std::vector<std::string> split_components(std::string_view path) {
 }
 
 // `?` and a bracket expression match one character of a name in UTF-8, and otherwise one byte.
-bool matches_name(const std::string& pattern, const std::string& name) {
+bool matches_name(const std::string& pattern, const std::string& name, int flags) {
   static auto* const utf8_locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
   auto* const previous_locale = uselocale(utf8_locale);
-  const bool matches = fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+  const bool matches = fnmatch(pattern.c_str(), name.c_str(), flags) == 0;
   uselocale(previous_locale);
-  return matches || fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+  return matches || fnmatch(pattern.c_str(), name.c_str(), flags) == 0;
 }
 
 // The time is at most the product of both sizes, because only the last wildcard is retried.
-bool matches_path(std::span<const std::string> pattern, std::span<const std::string> path) {
+bool matches_path(std::span<const std::string> pattern, std::span<const std::string> path,
+                  int flags) {
   size_t pattern_index = 0;
   size_t retry_pattern_index = 0;  // Follows the last kAnyComponents.
   size_t retry_path_index = 0;
@@ -35,7 +36,7 @@ bool matches_path(std::span<const std::string> pattern, std::span<const std::str
     if (has_component && pattern[pattern_index] == kAnyComponents) {
       retry_pattern_index = ++pattern_index;
       retry_path_index = path_index;
-    } else if (has_component && matches_name(pattern[pattern_index], path[path_index])) {
+    } else if (has_component && matches_name(pattern[pattern_index], path[path_index], flags)) {
       ++pattern_index;
       ++path_index;
     } else if (retry_pattern_index != 0) {
@@ -64,12 +65,14 @@ ExcludeRules::ExcludeRules(const std::vector<std::string>& patterns) {
 }
 
 bool ExcludeRules::excludes_entry(std::string_view directory_path, std::string_view name,
-                                  bool is_directory) const {
+                                  bool is_directory, bool ignores_case) const {
   if (rules_.empty()) return false;
   std::vector<std::string> path = split_components(directory_path);
   path.emplace_back(name);
   return std::ranges::any_of(rules_, [&](const Rule& rule) {
-    return (is_directory || !rule.needs_directory) && matches_path(rule.components, path);
+    return (is_directory || !rule.needs_directory) &&
+           (matches_path(rule.components, path, 0) ||
+            (ignores_case && matches_path(rule.components, path, FNM_CASEFOLD)));
   });
 }
 

@@ -14,9 +14,10 @@ class ExcludeRules {
 
   bool is_empty() const { return rules_.empty(); }
 
-  // `directory_path` is relative to the root of the copy, and empty for the root itself.
-  bool excludes_entry(std::string_view directory_path, std::string_view name,
-                      bool is_directory) const;
+  // `directory_path` is relative to the root of the copy, and empty for the root itself. A deletion
+  // in a case-insensitive directory `ignores_case`, since the source decides the spellings there.
+  bool excludes_entry(std::string_view directory_path, std::string_view name, bool is_directory,
+                      bool ignores_case = false) const;
 
  private:
   struct Rule {

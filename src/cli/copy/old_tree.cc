@@ -145,7 +145,8 @@ Task<Status> OldTree::record_directory(Directory directory, bool is_deletable) {
     const TreeFile& entry = match.entry;
     const bool is_deleted =
         is_deletable && !context_.policy.excludes.excludes_entry(
-                            directory.relative_path, entry.get_name(), is_directory(entry));
+                            directory.relative_path, entry.get_name(), is_directory(entry),
+                            directory.original.attributes.is_case_insensitive());
     (is_deleted ? obsolete_entries_ : recorded_entries_)
         .insert(compute_fingerprint(directory.relative_path, entry));
     latest_change_time_ = std::max(latest_change_time_, entry.attributes.change_time);
@@ -290,8 +291,9 @@ Task<Status> OldTree::check_nothing_excluded(Directory directory) {
   QFS_CO_TRY(context_.status);
   const auto visit_entry = [&](const Match& match) -> Task<Status> {
     const TreeFile& entry = match.entry;
-    if (context_.policy.excludes.excludes_entry(directory.relative_path, entry.get_name(),
-                                                is_directory(entry))) {
+    if (context_.policy.excludes.excludes_entry(
+            directory.relative_path, entry.get_name(), is_directory(entry),
+            directory.original.attributes.is_case_insensitive())) {
       co_return make_refusal(entry, "excluded, so no file can replace a directory above it");
     }
     if (!is_directory(entry)) co_return {};

@@ -25,8 +25,9 @@ Task<Status> remove_files(CopyContext& context, const DirectoryPair& pair,
     remainder = remainder.subspan(1);
     if (!pair.is_in_nested_mount) {
       QFS_CO_TRY(co_await remove_unless_excluded(context, pair.copy, pair.relative_path, file));
-    } else if (!context.policy.excludes.excludes_entry(pair.relative_path, file.get_name(),
-                                                       S_ISDIR(file.attributes.mode))) {
+    } else if (!context.policy.excludes.excludes_entry(
+                   pair.relative_path, file.get_name(), S_ISDIR(file.attributes.mode),
+                   pair.copy.attributes.is_case_insensitive())) {
       report_removal_failure(file.path, make_error(ErrorCode::busy, "it is below a mount point"));
       ++context.totals.deleted.failure_count;
     }
@@ -161,7 +162,9 @@ Task<Result<bool>> remove_included_entry(CopyContext& context, const TreeFile& d
   QFS_CO_TRY(context.status);
   const ExcludeRules& excludes = context.policy.excludes;
   const bool is_directory = S_ISDIR(file.attributes.mode);
-  if (excludes.excludes_entry(directory_path, file.get_name(), is_directory)) co_return false;
+  if (excludes.excludes_entry(directory_path, file.get_name(), is_directory,
+                              directory.attributes.is_case_insensitive()))
+    co_return false;
   // FileTree::remove_tree refuses a mount point.
   if (is_directory && !excludes.is_empty() && !file.is_mount_root &&
       !QFS_CO_TRY(co_await remove_included_entries(
@@ -195,7 +198,8 @@ Task<Result<bool>> remove_unless_excluded(CopyContext& context, const TreeFile& 
   Removal removal{.destination = directory.root};
   if (!S_ISDIR(file.attributes.mode) || !file.is_in_volume || file.is_mount_root ||
       context.policy.excludes.excludes_entry(directory_path, file.get_name(),
-                                             /*is_directory=*/true)) {
+                                             /*is_directory=*/true,
+                                             directory.attributes.is_case_insensitive())) {
     co_return co_await remove_included_entry(context, directory, directory_path, file, removal);
   }
   FileTree& tree = context.destination;
