@@ -40,6 +40,25 @@ after the lease's term. The stream uses at most half of the room that the last b
 - **Only strict mounts.** A lagging view would have to merge two histories.
 - A lease that ends after fewer than 16 changes doubles the number of changes before the next, so two hosts in one directory do not recall each other in turn.
 
+## Measurements
+
+`scripts/benchmark jobs --writeback-metadata --trees headers`, with 3,000 files, an unprofiled build, a mount at a master, and four cores of a machine with a load average of 40 to 100.
+The times are those of two single runs, and include one final `fsync`. MooseFS ran once on the same cores. 0.3.0 was not measured beside them.
+
+| Job | With the option, s | Upcalls per file | Commits per file | MooseFS, s | Its upcalls per file |
+| --- | --- | --- | --- | --- | --- |
+| `cp -a` | 3.8, 10.7 | 23 | 0.3, 0.5 | 10.2 | 8.5 |
+| `tar x` | 2.0, 2.9 | 22 | 0.1 | | |
+| `unzip` | 30, 20 | 91 | 1.6, 1.1 | | |
+| `rsync -a` | 7.0, 8.3 | 39 | 0.2, 0.3 | | |
+| `git clone` | 6.7, 4.6 | 28 | 0.2, 0.1 | | |
+| `rm -rf` | 1.3, 1.0 | 5.8 | 0.04 | 0.9 | 2.8 |
+
+That is far from the aims of 10 times MooseFS for `cp -a`, and 5 times for `rm -rf`. What remains:
+
+- LOOKUP and GETATTR are two thirds of the upcalls or more. The kernel caches no name on such a mount, since its grants rely on a claim before each change.
+- A mount at a master has no windows, and each batch suspends its directory leases. So paths through the directories above the subtree cost queries: 1 to 3 per file for `cp -a`, and 8 for `unzip`.
+
 ## Tests
 
 `tests/simulation/staging_run.cc` runs a writer with this client beside another host, under faults, and compares each result and each state that the other host sees with a model. `staging_test.cc`

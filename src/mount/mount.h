@@ -26,7 +26,7 @@ struct MountOptions {
   // P5 then hold only from fsync or close. Turn it on for scratch trees that are written in tiny
   // pieces. See journal/mount-writeback.md.
   bool buffers_writes = false;
-  // Creates and deletes trees without waiting for commits, about ten times as fast. Off, because
+  // Creates and deletes trees without waiting for a commit of each change. It is off, because
   // those changes are then durable and visible elsewhere only after a barrier. Turn it on for
   // machines that publish builds by rename. See journal/writeback-metadata.md.
   bool stages_changes = false;
