@@ -276,11 +276,11 @@ bool Client::is_access_certain(const Caller& caller, InodeId inode, uint32_t acc
 
 std::optional<Attributes> Client::find_only_permissions(InodeId inode) {
   if (View& view = components_->view; view.is_strict_with_windows()) {
-    StableView& stable = *view.get_stable_view();
-    const Attributes* directory = stable.find_version(inode, ClaimScope::contents);
-    const bool is_changing = directory != nullptr && S_ISDIR(directory->mode) &&
-                             stable.find_version(inode, ClaimScope::none) == nullptr;
-    return is_changing ? std::optional(*directory) : std::nullopt;
+    if (view.get_stable_view()->find_version(inode, ClaimScope::none) != nullptr)
+      return std::nullopt;
+    const auto file = components_->tree.find_permissions({}, inode, F_OK);
+    // The size of any other file may be changing.
+    return file && (S_ISDIR(file->mode) || file->was_renamed) ? file : std::nullopt;
   }
   LeaseManager* leases = is_lagging() ? nullptr : components_->get_leases(0);
   if (leases == nullptr) return std::nullopt;

@@ -59,6 +59,11 @@ Task<Result<FileData>> Client::read_file_data(FileHandle& file, uint64_t offset,
     if (!options.is_leased)
       current = QFS_CO_TRY(co_await tree.wait_for_attributes(file.caller_, file.get_inode(), F_OK));
     if (current) options.known_version = {view.get_txid(), *current};
+    if (!options.known_version) {
+      options.known_version =
+          tree.find_renamed_file(file.caller_, CallerDetail::complete, file.get_inode(), F_OK);
+    }
+    options.is_leased |= options.known_version && view.is_strict_with_windows();
   } else if (CachedSnapshot* snapshot = components_->find_snapshot(file.view_txid_)) {
     CachedTree& tree = snapshot->tree;
     if (offset == 0) co_await tree.prepare_read(file.get_attributes_at_open(), /*may_wait=*/true);
@@ -98,7 +103,8 @@ Task<Result<FileData>> Client::read_version(FileHandle& file, FileVersion versio
     options = {.view_txid = std::max(version.txid, recent_txid), .waits_for_view = false};
     auto past = co_await read_through_handle(file, offset, size, options);
     if (past && past->version.attributes == version.attributes &&
-        (is_lagging() || session->get_file_leases().is_cache_valid())) {
+        (is_lagging() || (session->get_file_leases().is_cache_valid() &&
+                          get_runtime().get_time() < components_->coverage.get_deadline()))) {
       co_return past;
     }
   }

@@ -104,6 +104,12 @@ Task<Result<FileVersion>> Client::check_open(const Caller& caller, query::GetAtt
         co_await tree.wait_for_attributes(caller, check.location.base, check.access_mask));
     if (file) co_return FileVersion{view.get_txid(), *file};
   }
+  if (names_inode && !needs_lease) {
+    // It may have been unlinked since that version, which the watermark must not have passed.
+    const auto renamed = tree.find_renamed_file(caller, CallerDetail::complete, check.location.base,
+                                                check.access_mask);
+    if (renamed && renamed->txid >= minimum_txid) co_return *renamed;
+  }
   // A leased file is still linked, so the session's watermark is below any unlink of it.
   const std::optional<Attributes> cached =
       names_inode ? tree.find_leased_file(caller, check.location.base, check.access_mask)

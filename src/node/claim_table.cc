@@ -7,7 +7,11 @@ namespace {
 
 // A malformed claim counts as the widest, and as shared.
 fs::Claim decode_claim(std::string_view value) {
-  return decode<fs::Claim>(value).value_or(fs::Claim{.scope = ClaimScope::all});
+  return decode<fs::Claim>(value).value_or(fs::Claim{.scope = ClaimScope::renamed_file});
+}
+
+uint64_t to_key(fs::ClaimTarget target) {
+  return 2 * to_underlying(target.first_inode) + (target.is_block ? 1 : 0);
 }
 
 }  // namespace
@@ -23,7 +27,7 @@ Result<ClaimTable> ClaimTable::read_table(btree::RecordSource& source, uint64_t 
   table.semantics_version_ = reader.read_volume().semantics_version;
   reader.scan_prefix(fs::Key(fs::KeySpace::claim), [&](fs::KeyParser key, std::string_view value) {
     const fs::ClaimTarget target = fs::ClaimTarget::parse(key);
-    table.claims_[target] = {target, decode_claim(value)};
+    table.claims_[to_key(target)] = {target, decode_claim(value)};
     return true;
   });
   QFS_TRY(reader.get_status());
@@ -40,8 +44,9 @@ fs::Claim ClaimTable::get_claim(fs::ClaimTarget target) const {
 }
 
 const ClaimTable::Record* ClaimTable::find_record(fs::ClaimTarget target) const {
-  auto claim = claims_.find(target);
-  if (claim == claims_.end()) claim = claims_.find(fs::ClaimTarget::for_block(target.first_inode));
+  auto claim = claims_.find(to_key(target));
+  if (claim == claims_.end())
+    claim = claims_.find(to_key(fs::ClaimTarget::for_block(target.first_inode)));
   return claim == claims_.end() ? nullptr : &claim->second;
 }
 
@@ -64,14 +69,18 @@ std::vector<ClaimTable::Change> ClaimTable::apply_changes(const btree::ChangeSet
   }
   for (const auto& [key, value] : records) {
     const fs::ClaimTarget target = fs::ClaimTarget::parse(fs::parse_key(key));
-    claims_.erase(target);
-    if (value) claims_.emplace(target, Record{target, decode_claim(*value), now});
+    if (value) {
+      claims_[to_key(target)] = {target, decode_claim(*value), now};
+    } else {
+      claims_.erase(to_key(target));
+    }
   }
   std::vector<Change> changes;
   for (const auto& [target, previous] : previous_claims) {
     const fs::Claim claim = get_claim(target);
     if (claim.owner == previous.owner && claim.scope == previous.scope) continue;
-    changes.push_back({target, claim.owner != previous.owner ? previous.owner : SessionId{}});
+    changes.push_back({target, claim.owner != previous.owner ? previous.owner : SessionId{},
+                       target.is_block && previous.scope == ClaimScope::none && claim.txid == 0});
   }
   return changes;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "fs/schema/claims.h"
 
@@ -12,7 +12,8 @@ class ClaimTable {
   // A claim whose owner or scope has changed.
   struct Change {
     fs::ClaimTarget target;
-    SessionId former_owner{};  // Zero unless a session has lost it.
+    SessionId former_owner{};   // Zero unless a session has lost it.
+    bool is_new_block = false;  // It covers only inodes that its transaction has created.
   };
 
   struct Record {
@@ -47,7 +48,7 @@ class ClaimTable {
   uint32_t semantics_version_ = 0;
   std::optional<fs::WindowNodeRecord> registration_;
   Txid registration_txid_ = 0;
-  absl::btree_map<fs::ClaimTarget, Record> claims_;
+  absl::flat_hash_map<uint64_t, Record> claims_;  // By a key that identifies the target.
 };
 
 }  // namespace quorumfs::node

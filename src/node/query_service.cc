@@ -52,6 +52,8 @@ QueryService::QueryService(Runtime& runtime, RpcServer& server, QueryExecutor& e
       kAllCredentials, [this](const PeerIdentity& peer, QueryRequest request) {
         return handle_request(peer, std::move(request), QueryKind::ordinary);
       });
+  server.add_request_handler<WatchedQueryRequest>(
+      kAllCredentials, std::bind_front(&QueryService::handle_watched_query, this));
   server.add_request_handler<GetReadLoadRequest>(
       kAllCredentials, [this](const PeerIdentity&, GetReadLoadRequest) -> Task<Result<ReadLoad>> {
         if (!has_caught_up_) co_return make_error(ErrorCode::unavailable, "node has not caught up");
@@ -121,6 +123,16 @@ Task<Result<QueryResponse>> QueryService::handle_request(const PeerIdentity& pee
   metrics_.record_request(start_time, response);
   if (response) chunks_.record_client_latency(runtime_.get_time() - start_time);
   co_return response;
+}
+
+Task<Result<WatchedQueryResponse>> QueryService::handle_watched_query(const PeerIdentity& peer,
+                                                                      WatchedQueryRequest watched) {
+  const QueryKind kind =
+      watched.needs_barrier && pass_barrier_ != nullptr ? QueryKind::strict : QueryKind::ordinary;
+  WatchedQueryResponse answer{
+      QFS_CO_TRY(co_await handle_request(peer, std::move(watched.request), kind))};
+  answer.watches = subscriptions_.watch_response(peer, watched.subscription, answer.response);
+  co_return answer;
 }
 
 Task<Result<QueryResponse>> QueryService::answer_request(const PeerIdentity& peer,

@@ -8,6 +8,7 @@
 #include "node/request_metrics.h"
 #include "node/revocation_monitor.h"
 #include "node/subscription_service.h"
+#include "protocol/watched_query.h"
 #include "replication/feed/change_feed.h"
 
 namespace quorumfs::node {
@@ -45,6 +46,8 @@ class QueryService {
   Task<Status> check_recipient(const PeerIdentity& peer, bool is_offline);
   Task<Result<QueryResponse>> handle_request(const PeerIdentity& peer, QueryRequest request,
                                              QueryKind kind);
+  Task<Result<WatchedQueryResponse>> handle_watched_query(const PeerIdentity& peer,
+                                                          WatchedQueryRequest watched);
   Task<Result<QueryResponse>> answer_request(const PeerIdentity& peer, QueryRequest& request,
                                              QueryKind kind);
 

@@ -30,6 +30,29 @@ void SubscriptionService::grant_windows(RpcServer& server, WindowService::Option
   windows_.emplace(runtime_, server, index_, feed_, [this] { apply_feed(); }, std::move(options));
 }
 
+std::vector<InodeClaim> SubscriptionService::watch_response(const PeerIdentity& peer, uint64_t id,
+                                                            const QueryResponse& response) {
+  apply_feed();
+  std::vector<InodeClaim> watches;
+  if (peer.confinement) return watches;  // Its watches must pass the WatchFilter.
+  const auto entry = subscriptions_.find(peer.connection_number);
+  if (entry == subscriptions_.end() || entry->second->id != id || response.txid != txid_ ||
+      !windows_ || index_.get_watch_count() >= kMaxTotalWatchCount) {
+    return watches;
+  }
+  Subscriber& subscriber = entry->second->subscriber;
+  for (const FetchedInode& file : response.inodes) {
+    const InodeId inode = file.attributes.inode;
+    const std::optional<InodeClaim> claim = windows_->find_claim(subscriber, inode);
+    if (!claim || subscriber.get_inodes().contains(inode) ||
+        subscriber.get_watch_count() >= kMaxWatchCount)
+      continue;
+    if (index_.try_add_current_watch(subscriber, {inode, compute_fingerprint(file.attributes)}))
+      watches.push_back(*claim);
+  }
+  return watches;
+}
+
 void SubscriptionService::append_metrics(std::vector<Metric>& metrics) const {
   if (windows_) windows_->append_metrics(metrics);
   metrics.emplace_back("subscriptions", subscriptions_.size());
@@ -55,8 +78,12 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
 
   if (request.timeout > 0s && !has_news(subscriber) && !subscription->is_dropped() &&
       subscription->sequence == request.sequence) {
-    co_await runtime_.wait_for(subscriber.get_notifier(),
-                               std::min(request.timeout, kMaxSubscriptionWait));
+    const MonotonicTime deadline =
+        runtime_.get_time() + std::min(request.timeout, kMaxSubscriptionWait);
+    while (!has_news(subscriber) && !subscription->is_dropped() &&
+           subscription->sequence == request.sequence) {
+      if (!co_await runtime_.wait_until(subscriber.get_notifier(), deadline)) break;
+    }
     // The node may have found meanwhile that its copy is damaged.
     if (subscription->sequence == request.sequence) {
       QFS_CO_TRY(co_await wait_until_readable_(readiness));
@@ -185,8 +212,7 @@ void SubscriptionService::add_watch(Subscriber& subscriber, const Watch& watch,
 }
 
 bool SubscriptionService::has_news(const Subscriber& subscriber) const {
-  return subscriber.get_change_count() > 0 ||
-         (windows_ && windows_->has_claims_to_report(subscriber));
+  return windows_ ? windows_->has_news(subscriber) : subscriber.get_change_count() > 0;
 }
 
 // Drops `subscription` if it exceeds a limit.

@@ -24,6 +24,10 @@ class SubscriptionService {
 
   void grant_windows(RpcServer& server, WindowService::Options options);
 
+  // Serves WatchedQueryRequest, unless a later transaction has been applied.
+  std::vector<InodeClaim> watch_response(const PeerIdentity& peer, uint64_t id,
+                                         const QueryResponse& response);
+
   void append_metrics(std::vector<Metric>& metrics) const;
 
  private:

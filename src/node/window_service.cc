@@ -119,6 +119,7 @@ WindowGrant WindowService::grant_window(Subscriber& subscriber, const WindowRequ
 
   const auto [entry, is_new] = holders_.try_emplace(&subscriber, Holder{&subscriber});
   Holder& holder = entry->second;
+  holder.is_strict = request.is_strict;
   if (is_new || holder.session != request.session) {
     // The client may rely on the claims of its previous session until it has this update.
     if (holder.session != SessionId{}) holder.awaited_txids.insert(table_->get_txid() + 1);
@@ -141,11 +142,8 @@ std::optional<ClaimReport> WindowService::make_report(const Subscriber& subscrib
                      .first_txid = std::max(holder.session_txid, table_->get_registration_txid()),
                      .is_awaited = !holder.awaited_txids.empty() &&
                                    *holder.awaited_txids.begin() <= table_->get_txid()};
-  for (const auto& [inode, txid] : holder.notices) {
-    const fs::Claim claim = table_->get_claim({inode});
-    report.claims.push_back(
-        {inode, claim.scope, claim.owner == holder.session && claim.owner != SessionId{}});
-  }
+  for (const auto& [inode, txid] : holder.notices)
+    report.claims.push_back(get_claim(holder, inode));
   for (const auto& [target, txid] : holder.losses) {
     if (txid <= holder.received_txid) continue;
     const uint64_t begin = to_underlying(target.first_inode);
@@ -154,10 +152,27 @@ std::optional<ClaimReport> WindowService::make_report(const Subscriber& subscrib
   return report;
 }
 
-bool WindowService::has_claims_to_report(const Subscriber& subscriber) const {
+InodeClaim WindowService::get_claim(const Holder& holder, InodeId inode) const {
+  const fs::Claim claim = table_->get_claim({inode});
+  return {inode, claim.scope, claim.owner == holder.session && claim.owner != SessionId{}};
+}
+
+std::optional<InodeClaim> WindowService::find_claim(const Subscriber& subscriber,
+                                                    InodeId inode) const {
   const auto entry = holders_.find(&subscriber);
-  if (entry == holders_.end()) return false;
+  return entry != holders_.end() ? std::optional(get_claim(entry->second, inode)) : std::nullopt;
+}
+
+bool WindowService::has_news(const Subscriber& subscriber) const {
+  const auto entry = holders_.find(&subscriber);
+  if (entry == holders_.end()) return subscriber.get_change_count() > 0;
   const Holder& holder = entry->second;
+  if (holder.is_strict) {
+    const auto awaited = holder.awaited_txids.upper_bound(holder.received_txid);
+    return awaited != holder.awaited_txids.end() && *awaited <= table_->get_txid() &&
+           runtime_.get_time() < holder.window_end;
+  }
+  if (subscriber.get_change_count() > 0) return true;
   return !holder.notices.empty() || std::ranges::any_of(holder.losses, [&](const auto& loss) {
     return loss.second > holder.received_txid;
   });
@@ -169,6 +184,11 @@ void WindowService::record_request(const Subscriber& subscriber,
   if (entry == holders_.end()) return;
   Holder& holder = entry->second;
   holder.received_txid = request.acknowledged_txid;
+  for (const InodeId inode : request.contended_inodes) {
+    if (subscriber.get_inodes().contains(inode)) record_contention(holder, inode);
+  }
+  if (!request.contended_inodes.empty() && contended_claims_.is_request_due(runtime_.get_time()))
+    request_refresh();
   absl::erase_if(holder.notices,
                  [&](const auto& notice) { return notice.second <= holder.received_txid; });
   const Txid txid = request.acknowledged_claim_txid.value_or(request.acknowledged_txid);
@@ -187,8 +207,6 @@ void WindowService::add_watch(const Subscriber& subscriber, InodeId inode) {
 void WindowService::add_current_claim(Holder& holder, InodeId inode) {
   if (table_->get_claim({inode}).scope == ClaimScope::none) return;
   holder.notices[inode] = table_->get_txid();
-  record_contention(holder, inode);
-  if (!is_refreshing_ && contended_claims_.is_request_due(runtime_.get_time())) request_refresh();
 }
 
 void WindowService::record_contention(const Holder& holder, InodeId inode) {
@@ -213,7 +231,7 @@ void WindowService::apply_changes(const btree::ChangeSet& change_set) {
   }
   for (const ClaimTable::Change& change : table_->apply_changes(change_set, runtime_.get_time())) {
     contended_claims_.remove_claim(change.target);
-    if (holders_.empty()) continue;
+    if (holders_.empty() || change.is_new_block) continue;
     notify_watchers(change.target);
     notify_former_owner(change);
   }
@@ -230,7 +248,6 @@ void WindowService::notify_watchers(fs::ClaimTarget target) {
       if (holder == holders_.end()) continue;
       holder->second.notices[inode] = table_->get_txid();
       if (is_claimed) holder->second.awaited_txids.insert(table_->get_txid());
-      record_contention(holder->second, inode);
       subscriber->get_notifier().notify_all();
     }
   }
@@ -250,6 +267,7 @@ void WindowService::notify_former_owner(const ClaimTable::Change& change) {
     for (auto loss = holder.losses.lower_bound({begin});
          is_claimed && loss != holder.losses.end() && loss->first.first_inode < end; ++loss) {
       holder.awaited_txids.insert(loss->second);
+      holder.subscriber->get_notifier().notify_all();
     }
   }
 }

@@ -38,9 +38,12 @@ class WindowService {
   WindowGrant grant_window(Subscriber& subscriber, const WindowRequest& request);
 
   std::optional<ClaimReport> make_report(const Subscriber& subscriber) const;
-  bool has_claims_to_report(const Subscriber& subscriber) const;
+  // True if a poll should end now. For a strict client only an awaited claim is that urgent.
+  bool has_news(const Subscriber& subscriber) const;
+  // Returns nullopt unless `subscriber` gets reports.
+  std::optional<InodeClaim> find_claim(const Subscriber& subscriber, InodeId inode) const;
 
-  // Records the acknowledgements in `request`.
+  // Records the acknowledgements and the contended inodes in `request`.
   void record_request(const Subscriber& subscriber, const UpdateSubscriptionRequest& request);
   void add_watch(const Subscriber& subscriber, InodeId inode);
   void remove_subscriber(const Subscriber& subscriber);
@@ -54,6 +57,7 @@ class WindowService {
   struct Holder {
     Subscriber* subscriber = nullptr;
     MonotonicTime window_end;
+    bool is_strict = false;
     SessionId session{};
     Txid session_txid = 0;                          // From which its losses are recorded.
     Txid received_txid = 0;                         // Of the last update that it has processed.
@@ -69,6 +73,7 @@ class WindowService {
   void request_refresh();
   Task<> refresh_state();
   ReadBarrierRequest take_proposals();
+  InodeClaim get_claim(const Holder& holder, InodeId inode) const;
   void record_contention(const Holder& holder, InodeId inode);
   void add_current_claim(Holder& holder, InodeId inode);
   void notify_watchers(fs::ClaimTarget target);

@@ -107,6 +107,8 @@ struct UpdateSubscriptionRequest {
   // `timeout` of zero.
   std::optional<WindowRequest> window;
   std::optional<Txid> acknowledged_claim_txid;  // Set if it is below `acknowledged_txid`.
+  // Watched inodes whose foreign claims have made a call wait. At most kMaxReleasedClaimCount.
+  std::vector<InodeId> contended_inodes;
 };
 
 }  // namespace quorumfs

@@ -19,6 +19,9 @@ enum class ClaimScope : uint8_t {
   none,
   contents,  // The data, entries, xattrs, size and times, and the link count of a directory.
   all,       // Also the permissions, and each name of the inode.
+  // Also the data and permissions of a file that was renamed, which the others exclude. Programs
+  // rename a file when it is complete, so its readers need not wait for its claim's release.
+  renamed_file,
 };
 
 // One process of a node that grants windows.

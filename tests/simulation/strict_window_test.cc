@@ -229,6 +229,52 @@ TEST_P(StrictWindowTest, AnIdleClaimIsTakenAndNotShared) {
   EXPECT_TRUE(is_cached(foreign));
 }
 
+TEST_P(StrictWindowTest, ALookupWatchesItsAnswer) {
+  const InodeId parent = create_file({directory, "parent"}, {}, S_IFDIR | 0755);
+  const InodeId child = create_file({parent, "child"});
+  read_tree_for(75s);
+  client::CallBarrier barrier{.is_passed = true};  // The lookup then waits for no watch.
+  ASSERT_TRUE(run_task(reader->lookup({}, parent, "child", 0, &barrier)));
+  EXPECT_TRUE(is_cached(child));
+  block_links_to_reader();
+  append_text(child, "x");
+  EXPECT_FALSE(is_cached(child));
+}
+
+TEST_P(StrictWindowTest, AWatchAloneEndsNoClaim) {
+  const InodeId foreign = create_file({directory, "foreign"}, {}, S_IFDIR | 0755);
+  ASSERT_TRUE(look_up(directory, "foreign"));
+  read_tree_for(10s);
+  const double wait_count = sum_metric("claim_waits_total");
+  create_file({foreign, "file"});
+  EXPECT_EQ(sum_metric("claim_waits_total"), wait_count);
+}
+
+TEST_P(StrictWindowTest, ARenamedFileIsReadWithoutALeaseUntilItsDataChanges) {
+  std::unique_ptr<client::FileHandle> handle;
+  for (int index = 0; index < 50; ++index) {
+    handle.reset();
+    create_file({directory, "temporary"}, std::to_string(index));
+    file =
+        mutate(operation::Rename{{directory, "temporary"}, {directory, "entry"}}).attributes->inode;
+    handle = open_file(look_up(directory, "entry").value().inode);
+    ASSERT_EQ(read_text(*handle), std::to_string(index));
+  }
+  EXPECT_EQ(count_lease_requests(), 0);
+  expect_safe_append();
+  EXPECT_EQ(read_text(*handle), "49x");
+}
+
+TEST_P(StrictWindowTest, APathThroughANewDirectoryThatKeepsGrowingIsCached) {
+  const InodeId growing = create_file({directory, "growing"}, {}, S_IFDIR | 0755);
+  for (int index = 0; index < 100; ++index) {
+    create_file({growing, std::to_string(index)});
+    simulation.run_for(50ms);
+    ASSERT_TRUE(look_up(directory, "growing"));
+  }
+  EXPECT_TRUE(reader->find_cached_entry({}, directory, "growing"));
+}
+
 TEST_P(StrictWindowTest, AClientWithARoundTripOf40MillisecondsStillCaches) {
   simulation.set_network_latency({20ms, 20ms});
   read_tree_for(10s);

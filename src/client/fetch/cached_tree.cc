@@ -62,6 +62,8 @@ std::optional<Attributes> CachedTree::find_leased_file(const Caller& caller, Ino
 std::optional<Attributes> CachedTree::find_permissions(const Caller& caller, InodeId inode,
                                                        uint32_t access_mask) {
   if (view_.is_strict_with_windows()) {
+    const auto file = find_renamed_file(caller, CallerDetail::partial, inode, access_mask);
+    if (file) return file->attributes;
     return find_stable_version(begin_access(caller, CallerDetail::partial), inode, access_mask,
                                ClaimScope::contents);
   }
@@ -78,6 +80,15 @@ std::optional<Attributes> CachedTree::find_stable_permissions(const Caller& call
   if (!view_.is_strict_with_windows()) return std::nullopt;
   return find_stable_version(begin_access(caller, CallerDetail::complete), inode, access_mask,
                              ClaimScope::contents);
+}
+
+std::optional<FileVersion> CachedTree::find_renamed_file(const Caller& caller, CallerDetail detail,
+                                                         InodeId inode, uint32_t access_mask) {
+  if (!view_.is_strict_with_windows()) return std::nullopt;
+  const auto file = view_.get_stable_view()->find_renamed_file(inode);
+  return file && cache_.is_access_granted(caller, file->attributes, access_mask, detail)
+             ? file
+             : std::nullopt;
 }
 
 Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location location,
@@ -101,12 +112,15 @@ Task<Result<Attributes>> CachedTree::look_up_name(Caller caller, Location locati
   }
   if (entry) co_return std::move(*entry);
 
-  if (!may_fetch(parent) && get_coverage(parent) >= LeaseScope::renamed_files) {
+  if (is_claimed(parent) ||
+      (!may_fetch(parent) && get_coverage(parent) >= LeaseScope::renamed_files)) {
     query::GetAttributes lookup{location};
     attachments_.prepare_lookup(lookup);
     const Attributes file =
         QFS_CO_TRY(co_await query_attributes(caller, std::move(lookup), barrier));
     attachments_.record_answer(location, file);
+    // The check of its permissions that follows then needs no query.
+    if (file.was_renamed) co_await view_.wait_for_watch(file.inode);
     co_return file;
   }
   const uint32_t max_data_size =
@@ -234,7 +248,9 @@ Task<> CachedTree::prepare_read(const Attributes& file, bool may_wait) {
   if (may_wait && prefetcher_.is_arriving(file.inode)) {
     co_await prefetcher_.wait_for_arrival(file.inode);
   }
-  if (cache_.find_renamed_file(file.inode)) attachments_.record_read();
+  if (view_.is_strict_with_windows() ? file.was_renamed
+                                     : cache_.find_renamed_file(file.inode).has_value())
+    attachments_.record_read();
   prefetcher_.record_read(file);
 }
 
@@ -244,7 +260,7 @@ bool CachedTree::is_tracked(InodeId inode) {
 }
 
 bool CachedTree::may_fetch(InodeId directory) {
-  return is_watching() || get_coverage(directory) >= LeaseScope::files;
+  return is_watching() ? !is_claimed(directory) : get_coverage(directory) >= LeaseScope::files;
 }
 
 uint64_t CachedTree::get_listing_offset(InodeId directory) {
@@ -262,6 +278,12 @@ Task<Result<std::vector<FetchedInode>>> CachedTree::fetch_inodes(query::FetchIno
 bool CachedTree::is_watching() const {
   return view_.is_caching() ||
          (view_.is_strict_with_windows() && view_.get_stable_view()->is_supported());
+}
+
+// True if the client is strict, and another is changing the entries of `directory`.
+bool CachedTree::is_claimed(InodeId directory) const {
+  return view_.is_strict_with_windows() &&
+         view_.get_stable_view()->is_claimed(directory, ClaimScope::none);
 }
 
 LeaseScope CachedTree::get_coverage(InodeId directory) {

@@ -40,6 +40,10 @@ class CachedTree final : private Prefetcher::Source {
   std::optional<Attributes> find_stable_permissions(const Caller& caller, InodeId inode,
                                                     uint32_t access_mask);
 
+  // For a strict client with windows. See StableView.
+  std::optional<FileVersion> find_renamed_file(const Caller& caller, CallerDetail detail,
+                                               InodeId inode, uint32_t access_mask);
+
   Task<Result<Attributes>> look_up_name(Caller caller, Location location, CallBarrier* barrier);
   Task<Result<Attributes>> get_attributes(Caller caller, InodeId inode, uint32_t access_mask,
                                           CallBarrier* barrier);
@@ -88,6 +92,7 @@ class CachedTree final : private Prefetcher::Source {
   std::optional<InodeId> find_child(const Access& access, InodeId parent, std::string_view name);
   std::optional<InodeId> find_probable_child(InodeId parent, std::string_view name);
   bool is_watching() const;
+  bool is_claimed(InodeId directory) const;
   std::optional<Result<Attributes>> find_entry(const Access& access, InodeId parent,
                                                std::string_view name);
   std::optional<Result<Attributes>> find_stable_entry(const Access& access, InodeId parent,

@@ -28,8 +28,7 @@ Task<Result<std::optional<DirectoryPage>>> CachedTree::read_listing(
     if (!is_watching() && get_coverage(directory) < LeaseScope::directory) co_return std::nullopt;
     // Another fetch would add nothing to what is cached of a directory that others are changing.
     if (const CachedInode* cached = cache_.peek_inode(directory);
-        view_.is_strict_with_windows() && cached != nullptr && cached->usage.was_listed &&
-        view_.get_stable_view()->is_claimed(directory, ClaimScope::none)) {
+        cached != nullptr && cached->usage.was_listed && is_claimed(directory)) {
       co_return std::nullopt;
     }
     if (!view_.has_reached(access.minimum_txid))

@@ -4,7 +4,10 @@
 
 namespace quorumfs::client {
 
+// A cache without a fence needs a longer margin. Once it has stopped answering, it can delay an
+// invalidation until the next deadline, which here would wait for that invalidation.
 void FileCoverage::set_enabled(bool is_enabled) {
+  is_enabled = is_enabled && get_margin() <= kWindowAllowance;
   if (stable_ != nullptr) stable_->remove_cache(*this);
   stable_ = is_enabled && view_.is_strict_with_windows() ? view_.get_stable_view() : nullptr;
   if (stable_ != nullptr) stable_->add_cache(*this);
@@ -12,9 +15,8 @@ void FileCoverage::set_enabled(bool is_enabled) {
 
 bool FileCoverage::may_cover(InodeId file) const {
   const auto reader = readers_.find_file(file);
-  return stable_ != nullptr && stable_->is_supported() &&
-         !stable_->is_claimed(file, ClaimScope::none) && !unstable_files_.contains(file) &&
-         (!reader || !reader->is_exposed() || is_covered(file));
+  return stable_ != nullptr && stable_->is_supported() && !stable_->is_claimed(file) &&
+         !unstable_files_.contains(file) && (!reader || !reader->is_exposed() || is_covered(file));
 }
 
 // A slow node makes the open wait, since a lease would add to the masters' load. The end of an old

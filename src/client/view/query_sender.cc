@@ -2,6 +2,7 @@
 
 #include "client/routing/peer_version.h"
 #include "client/routing/query_answer.h"
+#include "client/view/subscription.h"
 #include "protocol/barrier_messages.h"
 
 namespace quorumfs::client {
@@ -53,7 +54,8 @@ Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryReque
   return channel.call(request, RoutedCall::kCopyTimeout);
 }
 
-Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination) {
+Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination,
+                                                    Subscription* subscription) {
   CallWindow::Slot slot(destination == Destination::master ? master_window_ : reader_window_);
   co_await slot;
   request.is_offline = router_.is_offline();
@@ -75,6 +77,9 @@ Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destin
        .is_balanced = !request.retains_view,
        .slot = &slot},
       [&, min_version = get_min_wire_version(request.query)](RpcChannel& channel) {
+        if (subscription != nullptr && subscription->has_reports_on(channel)) {
+          return subscription->send_watched_query(channel, request, needs_barrier);
+        }
         if (min_version == 0) return request_answer(channel, request, needs_barrier);
         return request_answer_from_version(channel, request, needs_barrier, min_version);
       });

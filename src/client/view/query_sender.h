@@ -13,6 +13,8 @@ struct ReplacementList {
   std::vector<Replacement> replacements;
 };
 
+class Subscription;
+
 // Sends one copy of `request`.
 Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryRequest& request,
                                            bool needs_barrier);
@@ -22,7 +24,9 @@ class QuerySender {
  public:
   explicit QuerySender(Router& router) : router_(router) {}
 
-  Task<Result<QueryResponse>> send_query(QueryRequest request, Destination destination);
+  // With a `subscription`, its node also watches the inodes of the response.
+  Task<Result<QueryResponse>> send_query(QueryRequest request, Destination destination,
+                                         Subscription* subscription = nullptr);
 
   // Later queries name the session, whose descriptors outlast a change of a file's permissions.
   void set_session_source(std::function<SessionId()> source) {

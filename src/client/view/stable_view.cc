@@ -7,12 +7,19 @@
 namespace quorumfs::client {
 namespace {
 
-constexpr Duration kMinUpdateWait = 25ms;
+// A subscription leaves a node that has stopped much sooner.
+constexpr Duration kMaxUpdateWait = 500ms;
 
 // Two changes need no claim: the deletion of an unlinked inode, and the rest of a large punch,
 // which lowers the allocated size.
 bool may_be_stable(const Attributes& file) {
   return file.link_count > 0 && (!S_ISREG(file.mode) || file.allocated_size == file.size);
+}
+
+// Returns the widest foreign claim under which the data of `file`, or a path through it, is stable.
+ClaimScope get_tolerable_scope(const Attributes& file) {
+  if (S_ISDIR(file.mode)) return ClaimScope::contents;
+  return file.was_renamed ? ClaimScope::all : ClaimScope::none;
 }
 
 }  // namespace
@@ -41,11 +48,14 @@ void StableView::Mutation::record_result(const Result<MutationResult>& result) {
 }
 
 StableView::StableView(Router& router, InodeCache& cache, Subscription& subscription)
-    : router_(router), cache_(cache), subscription_(subscription) {
+    : runtime_(router.get_runtime()), cache_(cache), subscription_(subscription) {
   subscription.set_loss_handler([this](InodeId inode) {
     pending_changes_.distrust_names(inode);
     revoke_inode(inode, ClaimScope::all);
   });
+  // A query may watch another version of the inode before its answer is cached.
+  if (router.is_lagging()) return;
+  subscription.set_drop_handler([this](InodeId inode) { cache_.remove_watched_version(inode); });
 }
 
 const Attributes* StableView::find_version(InodeId inode, ClaimScope scope) {
@@ -56,7 +66,17 @@ const Attributes* StableView::find_version(InodeId inode, ClaimScope scope) {
   if (!check_window() || !may_be_stable(file)) return nullptr;
   const bool is_current = find_own_version(file) != nullptr ? !may_be_changing(file, scope)
                                                             : has_current_watch(*cached, scope);
+  if (!is_current && is_claimed(inode, scope)) subscription_.record_contention(inode);
   return is_current ? &file : nullptr;
+}
+
+std::optional<FileVersion> StableView::find_renamed_file(InodeId inode) {
+  const Attributes* file = cache_.find_watched_version(inode);
+  if (file == nullptr || !file->was_renamed || !may_be_stable(*file) ||
+      own_versions_.contains(inode) || !is_unclaimed(inode, ClaimScope::all) || !check_window()) {
+    return std::nullopt;
+  }
+  return FileVersion{subscription_.get_txid(), *file};
 }
 
 // A name belongs to the inode that it leads to, so it stays stable in a directory that changes.
@@ -66,14 +86,20 @@ std::optional<InodeId> StableView::find_child(InodeId directory, std::string_vie
       parent != nullptr && is_plain_name(name) ? cache_.find_directory_names(*parent) : nullptr;
   if (names == nullptr) return std::nullopt;
   const std::optional<InodeId> child = names->find_child({name, parent->is_case_insensitive()});
-  if (!child || find_version(directory, ClaimScope::none) != nullptr) return child;
+  if (!child || (!is_claimed(directory, ClaimScope::none) &&
+                 find_version(directory, ClaimScope::none) != nullptr)) {
+    return child;
+  }
+  if (*child == InodeId{}) subscription_.record_contention(directory);
   const CachedInode* cached = cache_.peek_inode(*child);
   if (cached == nullptr) return std::nullopt;
   // The names of a directory that others change are those of the last update, which may lack the
   // own change that made the child's version.
-  const bool is_stable = is_claimed(directory, ClaimScope::none)
-                             ? has_current_watch(*cached, ClaimScope::contents)
-                             : find_version(*child, ClaimScope::contents) != nullptr;
+  const bool is_stable =
+      is_claimed(directory, ClaimScope::none)
+          ? has_current_watch(*cached, ClaimScope::contents) &&
+                subscription_.get_last_valid_txid(*child) <= subscription_.get_txid()
+          : find_version(*child, ClaimScope::contents) != nullptr;
   return is_stable ? child : std::nullopt;
 }
 
@@ -98,13 +124,20 @@ StableView::Protection StableView::protect_version(const FileVersion& version) {
     subscription_.expedite_watch(file.inode);
     return Protection::pending;
   }
-  return is_claimed(file.inode, ClaimScope::none) ? Protection::none : Protection::complete;
+  return is_claimed(file.inode, get_tolerable_scope(file)) ? Protection::none
+                                                           : Protection::complete;
 }
 
 bool StableView::is_claimed(InodeId inode, ClaimScope scope) const {
   const Subscription::Claim* claim = subscription_.find_claim(inode);
   return claim != nullptr && !claim->is_own && claim->scope > scope &&
          !own_versions_.contains(inode);
+}
+
+bool StableView::is_claimed(InodeId inode) {
+  const CachedInode* cached = cache_.peek_inode(inode);
+  return is_claimed(inode,
+                    cached != nullptr ? get_tolerable_scope(cached->attributes) : ClaimScope::none);
 }
 
 bool StableView::is_tracked(InodeId inode) {
@@ -117,27 +150,19 @@ bool StableView::is_tracked(InodeId inode) {
 bool StableView::is_pending(InodeId inode) {
   if (!is_supported() || !is_tracked(inode)) return false;
   const Attributes& file = cache_.peek_inode(inode)->attributes;
-  if (!may_be_stable(file) ||
-      is_claimed(inode, S_ISDIR(file.mode) ? ClaimScope::contents : ClaimScope::none)) {
-    return false;
-  }
+  if (!may_be_stable(file) || is_claimed(inode)) return false;
   return !check_window() ||
          (find_own_version(file) == nullptr && subscription_.find_claim(inode) == nullptr);
 }
 
-// Once an update is overdue, no call waits for it. One that is in flight precedes the awaited one.
+// One update serves all calls, so they wait for a slow node instead of adding queries to its load.
+// Once the update is overdue or the node has failed, none waits until the next window.
 Task<> StableView::wait_until_current(InodeId inode) {
-  if (!is_pending(inode)) co_return;
-  if (!update_deadline_) {
-    update_deadline_ =
-        runtime_.get_time() +
-        std::max({kMinUpdateWait, router_.get_hedge_delay(RequestClass::barrier_query),
-                  3 * subscription_.get_window().get_round_trip()});
-  }
-  const MonotonicTime deadline = *update_deadline_;
-  while (is_pending(inode) && runtime_.get_time() < deadline) {
+  while (is_pending(inode) && !subscription_.get_window().is_refused()) {
+    if (!update_deadline_) update_deadline_ = runtime_.get_time() + kMaxUpdateWait;
+    if (runtime_.get_time() >= *update_deadline_) break;
     subscription_.expedite_watch(inode);
-    co_await runtime_.wait_until(update_recorded_, deadline);
+    co_await runtime_.wait_until(update_recorded_, *update_deadline_);
   }
 }
 
@@ -218,6 +243,7 @@ void StableView::record_update(const SubscriptionUpdate& update) {
 }
 
 void StableView::record_reset() {
+  update_deadline_ = runtime_.get_time();
   session_ = {};
   pending_changes_.distrust_all_names();
   drop_all_own_versions();
@@ -301,7 +327,7 @@ void StableView::record_report(const ClaimReport& report) {
   for (const InodeClaim& claim : report.claims) {
     if (claim.scope == ClaimScope::none) continue;
     if (!claim.is_own) pending_changes_.distrust_names(claim.inode);
-    revoke_inode(claim.inode, claim.scope);
+    revoke_inode(claim.inode, std::min(claim.scope, ClaimScope::all));
   }
   if (report.is_awaited && subscription_.get_window().is_open(runtime_.get_time())) {
     subscription_.expedite_acknowledgement();

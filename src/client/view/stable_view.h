@@ -41,12 +41,16 @@ class StableView {
   // False if each call needs a barrier, because the cluster or the node is too old.
   bool is_supported() const { return subscription_.get_window().is_supported(); }
 
-  // Returns true if a window is open. It and the next three functions keep the windows coming.
+  // Returns true if a window is open. It and the next four functions keep the windows coming.
   bool check_window() { return subscription_.check_window(); }
 
   // Returns the cached version if it misses no change beyond `scope`. The pointer is valid until
   // the cache is next modified.
   const Attributes* find_version(InodeId inode, ClaimScope scope);
+
+  // Returns the cached version of a renamed file if its size, data and permissions are current. The
+  // file was linked at the version's txid.
+  std::optional<FileVersion> find_renamed_file(InodeId inode);
 
   // Returns the inode that `name` has, or zero if it is absent. It checks no permission.
   std::optional<InodeId> find_child(InodeId directory, std::string_view name);
@@ -57,6 +61,9 @@ class StableView {
   // True if another session is known to have a claim beyond `scope`.
   bool is_claimed(InodeId inode, ClaimScope scope) const;
 
+  // The same for any claim that makes the cached version useless.
+  bool is_claimed(InodeId inode);
+
   // True if the inode is watched, and no session, the own included, has a claim beyond `scope`.
   bool is_unclaimed(InodeId inode, ClaimScope scope) const;
 
@@ -66,7 +73,7 @@ class StableView {
   // True if that version only lacks an update to be current, at least in its permissions.
   bool is_pending(InodeId inode);
 
-  // Waits while that is true, but for no longer than a query should take.
+  // Waits while that is true, unless the subscription's node has failed or grants no window.
   Task<> wait_until_current(InodeId inode);
 
   // When the cache's answers end, unless another window follows.
@@ -113,8 +120,7 @@ class StableView {
   void revoke_inode(InodeId inode, ClaimScope scope);
   Task<> acknowledge_revocations();
 
-  Router& router_;
-  Runtime& runtime_ = router_.get_runtime();
+  Runtime& runtime_;
   InodeCache& cache_;
   Subscription& subscription_;
   std::vector<WindowCache*> caches_;

@@ -1,7 +1,9 @@
 #include "client/view/subscription.h"
 
 #include "client/routing/node_call.h"
+#include "client/routing/routed_call.h"
 #include "protocol/admin_messages.h"
+#include "protocol/watched_query.h"
 
 namespace quorumfs::client {
 namespace {
@@ -98,6 +100,54 @@ const Subscription::Claim* Subscription::find_claim(InodeId inode) const {
   return watch != nullptr && watch->claim ? &*watch->claim : nullptr;
 }
 
+void Subscription::record_contention(InodeId inode) {
+  WatchState* watch = has_reports_ ? watches_.find(inode) : nullptr;
+  if (watch == nullptr || !watch->claim || contended_inodes_.size() == kMaxReleasedClaimCount ||
+      std::exchange(watch->claim->is_contended, true)) {
+    return;
+  }
+  contended_inodes_.push_back(inode);
+  request_delivery();
+}
+
+bool Subscription::has_reports_on(const RpcChannel& channel) const {
+  return has_reports_ && &link_->get_control_channel().rpc == &channel;
+}
+
+// An update after the response's txid may have reported a change of a watch that was still unknown.
+Task<Result<QueryResponse>> Subscription::send_watched_query(RpcChannel& channel,
+                                                             const QueryRequest& request,
+                                                             bool needs_barrier) {
+  const uint64_t id = id_;
+  const uint64_t removal_count = removal_count_;
+  const WatchedQueryRequest watched{request, needs_barrier, id};
+  WatchedQueryResponse answer =
+      QFS_CO_TRY(co_await channel.call(watched, RoutedCall::kCopyTimeout));
+  const QueryResponse& response = answer.response;
+  if (id_ != id || !has_reports_ || txid_ > response.txid) co_return std::move(answer.response);
+  for (const auto& [inode, scope, is_own] : answer.watches) {
+    const auto file = std::ranges::find(
+        response.inodes, inode, [](const FetchedInode& each) { return each.attributes.inode; });
+    if (file == response.inodes.end() || watches_.find(inode) != nullptr ||
+        may_be_removed(inode, removal_count))
+      continue;
+    watches_.try_emplace(inode).first = {.fingerprint = compute_fingerprint(file->attributes),
+                                         .txid = response.txid,
+                                         .is_confirmed = true,
+                                         .is_sent = true,
+                                         .claim = Claim{scope, is_own}};
+    raise_minimum_txid(response.txid);
+  }
+  co_return std::move(answer.response);
+}
+
+// A removal that was sent or requested after the query may reach the node after it.
+bool Subscription::may_be_removed(InodeId inode, uint64_t removal_count) const {
+  if (removed_inodes_.contains(inode) || removal_count_ - removal_count > recent_removals_.size())
+    return true;
+  return removal_count_ != removal_count && std::ranges::count(recent_removals_, inode) > 0;
+}
+
 void Subscription::expedite_watch(InodeId inode) {
   suspend_watch(inode);
   if (unsent_inodes_.contains(inode)) request_update();
@@ -110,12 +160,12 @@ void Subscription::hold_acknowledgement() {
 void Subscription::advance_acknowledgement(Txid txid) {
   if (!held_txid_ || txid <= *held_txid_) return;
   held_txid_ = txid;
-  if (is_acknowledgement_awaited_) request_update();
+  if (is_acknowledgement_awaited_) request_delivery();
 }
 
 void Subscription::release_acknowledgement() {
   held_txid_.reset();
-  if (std::exchange(is_acknowledgement_awaited_, false)) request_update();
+  if (std::exchange(is_acknowledgement_awaited_, false)) request_delivery();
 }
 
 void Subscription::expedite_acknowledgement() {
@@ -165,6 +215,10 @@ Task<Result<SubscriptionUpdate>> Subscription::receive_update() {
   }
 }
 
+void Subscription::request_delivery() {
+  if (!std::exchange(has_message_, true)) state_changed_.notify_all();
+}
+
 // Fails if there is no node, or if the subscription must end because there is a better one.
 Status Subscription::choose_node() {
   NodeLink* best = selector_.select_link(link_);
@@ -180,7 +234,7 @@ Status Subscription::choose_node() {
 
 MonotonicTime Subscription::get_next_request_time() const {
   if (link_ == nullptr) return next_request_time_;
-  if (is_urgent_) return {};
+  if (is_urgent_ || has_message_) return {};
   return window_.is_needed(runtime_.get_time())
              ? std::min(next_request_time_, window_.get_renewal_time())
              : next_request_time_;
@@ -192,6 +246,8 @@ UpdateSubscriptionRequest Subscription::make_request() {
                                     .acknowledged_txid = txid_,
                                     .minimum_txid = std::max(minimum_txid_, txid_)};
   processed_txid_ = txid_;
+  has_message_ = false;
+  request.contended_inodes = std::exchange(contended_inodes_, {});
   if (!held_txid_) request.removed.assign(removed_inodes_.begin(), removed_inodes_.end());
   if (has_reports_ && held_txid_ && *held_txid_ < txid_)
     request.acknowledged_claim_txid = held_txid_;
@@ -247,7 +303,8 @@ Task<std::optional<Result<SubscriptionUpdate>>> Subscription::exchange_unless_su
   };
   TaskScope scope;
   scope.spawn(exchange());
-  while (!update && (request.timeout == 0s || (!is_urgent_ && unsent_inodes_.empty()))) {
+  while (!update &&
+         (request.timeout == 0s || (!is_urgent_ && !has_message_ && unsent_inodes_.empty()))) {
     co_await state_changed_.wait();
   }
   co_return update;
@@ -269,7 +326,10 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
   next_request_time_ = update_time_ + kMinRequestInterval;
   next_probe_time_ = update_time_ + kProbeInterval;
   // An inode that was removed while it was being added must be removed by the next request.
-  for (const InodeId inode : request.removed) removed_inodes_.erase(inode);
+  for (const InodeId inode : request.removed) {
+    removed_inodes_.erase(inode);
+    recent_removals_[removal_count_++ % recent_removals_.size()] = inode;
+  }
   for (const Watch& added : request.added) {
     WatchState* watch = watches_.find(added.inode);
     if (watch == nullptr) {
@@ -292,6 +352,11 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
       WatchState* watch = watches_.find(inode);
       if (watch != nullptr && watch->claim) watch->claim = {scope, is_own};
     }
+  }
+  // A query whose response was lost or too late may have left the node with a watch.
+  for (const InodeChange& change : update.changes) {
+    if (has_reports_ && watches_.find(change.inode) == nullptr)
+      removed_inodes_.insert(change.inode);
   }
   std::erase_if(update.changes,
                 [&](const InodeChange& change) { return !is_confirmed(change.inode); });
@@ -325,6 +390,7 @@ void Subscription::abandon_carried_watches() {
       suspend_watch(inode);
     } else {
       watches_.erase(inode);
+      if (on_drop_) on_drop_(inode);
     }
   }
 }
@@ -345,6 +411,7 @@ void Subscription::reset_subscription() {
   link_ = nullptr;
   window_.close();
   has_reports_ = false;
+  contended_inodes_.clear();
   sequence_ = 0;
   if (retry_delay_ > 0s) update_time_ = MonotonicTime::min();
   next_request_time_ = runtime_.get_time() + retry_delay_;

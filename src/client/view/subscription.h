@@ -8,6 +8,7 @@
 #include "client/view/node_selector.h"
 #include "client/view/reader_table.h"
 #include "client/view/window.h"
+#include "protocol/client_messages.h"
 #include "protocol/subscription_messages.h"
 
 namespace quorumfs::client {
@@ -24,6 +25,7 @@ class Subscription {
   struct Claim {
     ClaimScope scope = ClaimScope::none;
     bool is_own = false;
+    bool is_contended = false;
   };
 
   // It may drop the watch of any inode that is not in `readers`.
@@ -68,10 +70,22 @@ class Subscription {
 
   // Returns the claim as of the last update, or null unless the present node reports it.
   const Claim* find_claim(InodeId inode) const;
+  // Asks for the release of a foreign claim that a call has had to wait for.
+  void record_contention(InodeId inode);
+
+  // The second needs a `channel` for which the first is true. It watches the inodes of the response
+  // that were not watched yet, and their claims are known at once.
+  bool has_reports_on(const RpcChannel& channel) const;
+  Task<Result<QueryResponse>> send_watched_query(RpcChannel& channel, const QueryRequest& request,
+                                                 bool needs_barrier);
+
   // Sends the watch without delay, if the present node lacks it.
   void expedite_watch(InodeId inode);
   // `handler` runs when a watch ends or is replaced whose claims were reported.
   void set_loss_handler(std::function<void(InodeId)> handler) { on_loss_ = std::move(handler); }
+
+  // `handler` runs when the subscription has given up a watch by itself.
+  void set_drop_handler(std::function<void(InodeId)> handler) { on_drop_ = std::move(handler); }
 
   // From the first call until the third, the node is told of no removed watch, and the claims of
   // the update in progress and of later ones are acknowledged only up to the second's `txid`.
@@ -105,6 +119,8 @@ class Subscription {
     std::optional<Claim> claim;  // Set once the current subscription has the watch.
   };
 
+  void request_delivery();
+  bool may_be_removed(InodeId inode, uint64_t removal_count) const;
   Status choose_node();
   MonotonicTime get_next_request_time() const;
   UpdateSubscriptionRequest make_request();
@@ -123,14 +139,19 @@ class Subscription {
   ShardedMap<absl::flat_hash_map<InodeId, WatchState>> watches_;
   absl::btree_set<InodeId> unsent_inodes_;
   std::vector<InodeId> carried_inodes_;  // A heap with each watch that is confirmed and not sent.
-  absl::btree_set<InodeId> removed_inodes_;  // The node may still watch them.
+  absl::btree_set<InodeId> removed_inodes_;    // The node may still watch them.
+  std::array<InodeId, 64> recent_removals_{};  // A ring of those that the node has confirmed.
+  uint64_t removal_count_ = 0;
   Txid minimum_txid_;
   bool is_urgent_ = false;
+  bool has_message_ = false;  // For the node, which need not respond at once.
+  std::vector<InodeId> contended_inodes_;
   Notifier state_changed_;
 
   Window window_;
   std::function<SessionId()> get_session_id_;
   std::function<void(InodeId)> on_loss_;
+  std::function<void(InodeId)> on_drop_;
   bool has_reports_ = false;        // The present node reports the claims.
   std::optional<bool> has_window_;  // Set while the selector has not learned of the last request.
   Txid processed_txid_ = 0;         // Of the update before the last request.

@@ -9,6 +9,9 @@
 namespace quorumfs::client {
 namespace {
 
+// Whether a strict client that selects its own read node uses windows, or else directory leases. One
+// that names a read node always uses windows. See journal/claims-and-windows.md.
+constexpr bool kDefaultClientsUseWindows = true;
 constexpr Duration kMaxWatchWait = 25ms;
 // An inode that is neither open nor used is watched for this many more updates with its changes, so
 // an idle client soon gets none. A directory's names take more queries to restore.
@@ -26,7 +29,9 @@ View::View(Router& router, const ClientOptions& options, ReaderTable& readers)
       txid_(options.minimum_txid),
       required_txid_(options.minimum_txid),
       minimum_txid_(options.minimum_txid) {
-  if (!options.uses_leases || (!router.is_lagging() && !router.has_read_nodes())) return;
+  const bool uses_windows =
+      router.has_read_nodes() && (kDefaultClientsUseWindows || !options.preferred_node.empty());
+  if (!options.uses_leases || (!router.is_lagging() && !uses_windows)) return;
   stable_.emplace(router, cache_, subscription_.emplace(router, readers, txid_));
 }
 
@@ -142,7 +147,11 @@ Task<Result<QueryResponse>> View::fetch_answer(QueryRequest request, Destination
   if (!request.is_lagging && destination == Destination::reader) {
     destination = Destination::strict_reader;
   }
-  auto response = co_await sender_.send_query(std::move(request), destination);
+  const bool is_watched = is_strict_with_windows() && request.includes_inodes &&
+                          request.view_txid == 0 &&
+                          std::holds_alternative<query::GetAttributes>(request.query);
+  auto response = co_await sender_.send_query(std::move(request), destination,
+                                              is_watched ? &*subscription_ : nullptr);
   if (!response) co_return response;
   cache_.set_root_allowed(response->is_root_allowed);
   co_return response;

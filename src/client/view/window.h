@@ -26,6 +26,9 @@ class Window {
   void record_use(MonotonicTime now) { need_end_time_ = now + kNeedDuration; }
   bool has_user = false;
 
+  // True if the last request has left the client without a window.
+  bool is_refused() const { return is_refused_; }
+
   // When the next request should be sent, unless the node holds it until then.
   MonotonicTime get_renewal_time() const { return renewal_time_; }
 
@@ -37,8 +40,10 @@ class Window {
       // The node's clock may be faster.
       end_time_ = std::max(end_time_, send_time + grant.wait_time * 19 / 20 + grant.length);
     }
+    is_refused_ = !is_open(now);
     const Duration usable_time = std::max(end_time_, now) - now - margin_;
-    renewal_time_ = now + std::max(usable_time / 2 - get_round_trip(), kMinRenewalInterval);
+    renewal_time_ = now + std::max(usable_time / 2 - get_round_trip(),
+                                   grant.length > 0s ? kMinRenewalInterval : kRetryInterval);
   }
 
   void record_old_node(MonotonicTime now) {
@@ -51,7 +56,9 @@ class Window {
 
  private:
   static constexpr Duration kNeedDuration = 300ms;
-  static constexpr Duration kMinRenewalInterval = 10ms;
+  // Windows that slow replies have shortened must not be requested more often than the others.
+  static constexpr Duration kMinRenewalInterval = 40ms;
+  static constexpr Duration kRetryInterval = 20ms;
   static constexpr Duration kSupportCheckInterval = 1s;
 
   MonotonicTime end_time_;
@@ -60,6 +67,7 @@ class Window {
   Duration margin_{};
   RecentMinimum round_trip_;
   bool is_supported_ = true;
+  bool is_refused_ = false;
 };
 
 }  // namespace quorumfs::client

@@ -129,6 +129,26 @@ void claim_free_blocks(Transaction& transaction, SessionId author, const Changed
   }
 }
 
+bool changes_entries(const ChangedInode& change) {
+  return change.is_directory && change.scope == ClaimScope::contents;
+}
+
+// A directory whose new files are outside its block would keep that claim in use, and with it its
+// own name and its first files unstable. A narrower claim needs no wait.
+bool narrow_claim(Transaction& transaction, const ChangedInodeList& changes,
+                  const ChangedInode& change, const FoundClaim& found) {
+  const auto is_outside = [&](const ChangedInode& other) {
+    return other.is_new && !other.is_directory &&
+           ClaimTarget::for_block(other.inode) != found.target;
+  };
+  if (!changes_entries(change) || found.claim.scope == ClaimScope::contents ||
+      std::ranges::none_of(changes, is_outside)) {
+    return false;
+  }
+  put_claim(transaction, {change.inode}, found.claim.owner, change.scope, found.claim.txid);
+  return true;
+}
+
 // Two writers of one inode share its claim, so that they do not wait at each turn.
 void take_claim(Transaction& transaction, SessionId author, const ChangedInode& change,
                 uint64_t& block_count) {
@@ -138,7 +158,7 @@ void take_claim(Transaction& transaction, SessionId author, const ChangedInode& 
                             is_idle_for(found->claim, transaction.get_time(), kMinClaimIdleTime);
   if (is_abandoned)
     put_claim(transaction, found->target, author, change.scope, transaction.get_txid());
-  if ((!found || is_abandoned) && !(change.is_directory && change.scope == ClaimScope::contents)) {
+  if ((!found || is_abandoned) && !changes_entries(change)) {
     claim_free_blocks(transaction, author, change, block_count);
     block_count = std::min<uint64_t>(block_count, 1);  // Bounds the writes of one command.
   }
@@ -148,6 +168,10 @@ void take_claim(Transaction& transaction, SessionId author, const ChangedInode& 
     return put_claim(transaction, {change.inode}, author, change.scope, transaction.get_txid());
   }
   const SessionId owner = found->claim.owner == author ? author : SessionId{};
+  // Paths through a directory that several writers fill must stay stable.
+  if (changes_entries(change) && found->claim.owner != SessionId{} && owner == SessionId{}) {
+    return put_claim(transaction, {change.inode}, owner, change.scope, transaction.get_txid());
+  }
   put_claim(transaction, found->target, owner, std::max(found->claim.scope, change.scope),
             transaction.get_txid());
 }
@@ -207,7 +231,7 @@ Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid,
     if (!is_claimed) break;
     if (found->claim.owner == author) owned_changes.push_back(&change);
     claim_txid = std::max(claim_txid, found->claim.txid);
-    record_use(transaction, *found);
+    if (!narrow_claim(transaction, changes, change, *found)) record_use(transaction, *found);
   }
   if (is_claimed && claim_txid <= ready_txid) {
     if (!is_reportable(changes)) return {};

@@ -246,13 +246,14 @@ Status update_inode(Transaction& transaction, const Inode& previous, Inode& inod
   if (inode.is_orphan() && (inode.size != previous.size || xattr_change != 0)) {
     QFS_TRY(charge_orphan(transaction, inode, inode.size > previous.size || xattr_change > 0));
   }
+  const bool changes_access = may_change_access(previous, inode);
+  const bool changes_reads = changes_access || inode.size != previous.size ||
+                             inode.content_version != previous.content_version;
+  const ClaimScope scope = changes_access ? ClaimScope::all : ClaimScope::contents;
   store_changed_inode(transaction, inode,
-                      may_change_access(previous, inode) ? ClaimScope::all : ClaimScope::contents);
+                      changes_reads && inode.was_renamed ? ClaimScope::renamed_file : scope);
   if (inode.is_directory()) transaction.invalidate_binding(inode.primary_link, inode.id);
-  if (inode.content_version != previous.content_version || inode.size != previous.size ||
-      may_change_access(previous, inode)) {
-    note_renamed_file_change(transaction, inode);
-  }
+  if (changes_reads) note_renamed_file_change(transaction, inode);
   if (inode.is_orphan()) return {};
   if (inode.is_directory()) {
     note_directory_change(transaction, previous, inode);
