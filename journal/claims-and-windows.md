@@ -1,6 +1,7 @@
 # Claims and windows
 
-**Writable lagging mounts use this for the lookups of their changes. Strict mounts still use leases.** [What remains](#what-remains) lists the parts of the design that only they need.
+**Strict mounts that read through a read node use this, and so do writable lagging mounts for the lookups of their changes. A mount that reads from the masters still uses
+directory leases.** [What remains](#what-remains) says why.
 
 ## Problem
 
@@ -41,22 +42,44 @@ cached, and so do its existing files. Only absent names, listings and the direct
 While no node is registered, apply skips all this. So a cluster pays for claims only while a mount uses windows.
 
 Taking, sharing or widening a claim gives it a new txid. So does the release of an inode's claim to the claim of its block. A session that claims again within a second claims the block, and then twice
-as many unclaimed neighbors each time, so that `rm -rf` waits a few times. A second writer shares the claim. The sequencer releases claims in batches, 2 s after their last use.
+as many unclaimed neighbors each time, so that `rm -rf` waits a few times. A second writer shares the claim, or takes it if that has been idle for 1 s.
+
+A claim is released after a minute without use, or after 1 s if it has made a call of another mount wait. Two rules keep wide claims from hurting readers:
+
+- The data and permissions of a renamed file need a third scope, `renamed_file`. So a build cache's entries are opened and read without a lease while their writer still has their block.
+- A directory gets a `contents` claim of its own when a second writer adds a name, or when its new files lie outside its block. Otherwise the `all` of its creation would stay in use for as long as it grows.
 
 ## Read nodes
 
 - Each process of a node grants windows only while its applied state shows it as registered, with its longest window. The sequencer *retires* a silent or idle one, and deletes its record one full wait later.
 - An update carries the txid of the node's last barrier, and what remains of the window since that round began. The mount counts from when it sent its request.
-- A change of a claim *concerns* each subscriber that watches a covered inode, and the former owner, even if the claim was only released.
+- A change of a claim *concerns* each subscriber that watches a covered inode, and the former owner. Nobody waits for the acknowledgement of a release, until the owner's inodes are claimed again.
+- A window lasts 120 ms plus the client's margin, which is the fence's 150 ms on a mount. So a full wait, 284 ms, includes the allowance, and the daemon itself can use the whole window. The 120 ms double
+  while they are less than four times the shortest recent round trip and barrier. The registration has a version, so that a delayed one cannot shorten the writers' wait.
+- Masters grant windows too, to the mounts whose read nodes have failed.
 - A node confirms a txid once it has applied it, and each subscriber that an earlier change concerns has acknowledged that, or has no window left. The waiting master asks each node, in rounds that its requests share. Sending watermarks with the barrier requests and the masters' heartbeats would take fewer packets, but one more hop and a heartbeat's delay.
 - A node that has dropped a subscription confirms nothing until its window has ended, and a restarted one cannot confirm for its former process.
 
 ## Mounts
 
 - An entry is *stable* if its watch is confirmed in the subscription that granted the window and shows no foreign claim, or if it is the result of an own change whose claim the mount still has. A watch that is carried over to a new node does not count.
-- A strict call answers from stable entries while the window is open. Otherwise it takes a barrier, as it does today. So does any call about an inode with an own change in flight.
-- The fence follows the window. The mount lowers it, and acknowledges an update, only while everything in its kernel is stable or leased.
-- Contents and position leases remain for files that are open under a foreign claim, and for writable mappings.
+- A strict call answers from stable entries while the window is open. If only an update is missing, it waits for that. Otherwise it takes a barrier. So does a call about an own-claimed inode that an own change in flight may affect.
+- A result lists what it changed under own claims, with each directory's previous change time and its added and removed entries. So the cached names follow without the feed, and a gap is noticed.
+- The fence follows the window, which is renewed for as long as a file is open. A read-only handle needs no lease. If its file is claimed or changes, the mount takes the lease first and acknowledges afterwards.
+- Contents leases remain for files that are open for reading and writing or under a foreign claim, and on mounts without a fence. Position leases remain too.
+
+## The first run of strict mounts at full size
+
+It was overloaded: `studio` completed 36,000 of 50,000 ops/s, with an unprofiled build and on machines that lost up to half of their cores. The counts showed four mistakes:
+
+| Count per second | Cause | Change |
+| --- | --- | --- |
+| 81,000 queries for about 25,000 reads | A call waited only 25 ms for an update, and then sent a query for each component. So slow replies caused more work | Calls wait for the update unless the node has failed or grants no window |
+| 48,000 updates for 9,000 windows | Each cold lookup needed an update for its watch, and then a new poll. A short window was renewed after 10 ms | A lookup watches its answer. Renewals are at least 40 ms apart |
+| 69,000 updates for 10,600 deletions | Each change of a watched inode ended the poll | Only an awaited claim ends a strict mount's poll |
+| 1,100 to 1,700 waits for claims, about one for each new directory | From reading: any watch made a node ask for the release, also that of a prefetch in a shared parent | Only a call that had to wait does, and nothing is prefetched in a claimed directory |
+
+These changes were made together, so their separate gains are unknown.
 
 ## The model
 
@@ -68,8 +91,8 @@ as many unclaimed neighbors each time, so that `rm -rf` waits a few times. A sec
 | 2 | 2, the second registers | no | No error in 4 million |
 | 2 | 2, the second retires | no | No error in 6 million |
 
-It fails with each of 12 planted bugs, one for each rule above that it has. It uses hash compaction, and a window and an allowance of one tick each. It omits consensus, the two scopes, creation,
-clock drift, the round of a barrier, leases and liveness. With windows of two ticks and all features at once, it did not finish in four minutes.
+It fails with each of 13 planted bugs, one for each rule above that it has. It uses hash compaction, and a window and an allowance of one tick each. It omits consensus, the two scopes, creation,
+clock drift, changing lengths, the round of a barrier, leases and liveness. With windows of two ticks and all features at once, it did not finish in four minutes.
 
 ## Measurements
 
@@ -95,7 +118,8 @@ The simulator catches each of three planted bugs in at least 6 of 16 seeds.
 
 ## What remains
 
-- Strict mounts become views, and the fence follows the window. A full wait must then include the fence's allowance.
-- A mount trusts its own claims, and its own results. Today it treats every claim as foreign, so no former owner is asked.
-- Masters grant windows, for clusters without read nodes, and a window's length follows the link.
-- The client's directory leases are then deleted, after a comparison at full size.
+- **Mounts that read from the masters keep their directory leases, so the client has two cache protocols.** A trial that deleted the leases was not kept. With masters as the only window nodes, the loss of one makes each first change
+  wait a whole window: a call took 288 ms in a simulated test that allows 150, and up to 531 ms after a restart of all masters, where 300 are allowed. The comparison at full size did not justify the deletion either.
+- Each wait for a claim lasts until the slowest of all registered nodes has answered.
+- On a mount without a fence, the suspension of reads and the invalidation that would end it waited for each other in the simulator. The cause was inferred from the code, and such a mount now takes leases for its open files.
+- Each holder of a contents lease still confirms each change by a commit.

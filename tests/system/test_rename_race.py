@@ -98,7 +98,7 @@ def test_rename_onto_a_hard_link_keeps_both_names_and_their_socket(
 
 @pytest.mark.needs_root
 def test_rename_whose_lookups_span_a_daemon_restart_has_an_effect(cluster: Cluster) -> None:
-    remote, mount = cluster.mount_node().path, cluster.mount_node(None, "--hard")
+    remote, mount = cluster.mount_node().path, cluster.mount_node("master-1", "--hard")
     (remote / "source").touch()
     (remote / "directory").mkdir()
     masters = [cluster.get_pid(name) for name in cluster.get_node_names("master")]
