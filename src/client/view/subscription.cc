@@ -342,7 +342,7 @@ void Subscription::record_update(const UpdateSubscriptionRequest& request,
   if (update.window) {
     window_.record_grant(*update.window, request_time_, update_time_);
     // A poll that has ended with news has not waited for a barrier.
-    if (!router_.is_lagging() && request.timeout == 0s) {
+    if (!router_.is_lagging() && update.window->wait_time >= request.timeout) {
       has_window_ = window_.is_open(update_time_) || !window_.is_supported();
     }
   }

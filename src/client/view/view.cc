@@ -9,8 +9,8 @@
 namespace quorumfs::client {
 namespace {
 
-// Whether a strict client that selects its own read node uses windows, or else directory leases. One
-// that names a read node always uses windows. See journal/claims-and-windows.md.
+// Whether a strict client that selects its own read node uses windows, or else directory leases.
+// One that names a read node always uses windows. See journal/claims-and-windows.md.
 constexpr bool kDefaultClientsUseWindows = true;
 constexpr Duration kMaxWatchWait = 25ms;
 // An inode that is neither open nor used is watched for this many more updates with its changes, so

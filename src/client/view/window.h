@@ -36,11 +36,17 @@ class Window {
     is_supported_ = grant.is_supported;
     if (!is_supported_) return record_old_node(now);
     round_trip_.add_sample(std::max(now - send_time - grant.wait_time, Duration()));
+    const MonotonicTime previous_end_time = end_time_;
     if (grant.length > 0s) {
       // The node's clock may be faster.
       end_time_ = std::max(end_time_, send_time + grant.wait_time * 19 / 20 + grant.length);
     }
     is_refused_ = !is_open(now);
+    // A poll that has ended early brings the window of whichever barrier the node had.
+    if (now < renewal_time_) {
+      if (now < previous_end_time) renewal_time_ += end_time_ - previous_end_time;
+      return;
+    }
     const Duration usable_time = std::max(end_time_, now) - now - margin_;
     renewal_time_ = now + std::max(usable_time / 2 - get_round_trip(),
                                    grant.length > 0s ? kMinRenewalInterval : kRetryInterval);
