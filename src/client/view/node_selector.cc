@@ -1,8 +1,7 @@
 #include "client/view/node_selector.h"
 
 #include "client/routing/node_call.h"
-#include "client/routing/routed_call.h"
-#include "client/view/query_sender.h"
+#include "client/routing/query_copy.h"
 
 namespace quorumfs::client {
 namespace {

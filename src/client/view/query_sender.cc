@@ -2,8 +2,8 @@
 
 #include "client/routing/peer_version.h"
 #include "client/routing/query_answer.h"
+#include "client/routing/query_copy.h"
 #include "client/view/subscription.h"
-#include "protocol/barrier_messages.h"
 
 namespace quorumfs::client {
 namespace {
@@ -45,14 +45,6 @@ Task<std::optional<QueryResponse>> search_retained_view(Router& router,
 }
 
 }  // namespace
-
-Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryRequest& request,
-                                           bool needs_barrier) {
-  if (needs_barrier && channel.get_node().role != NodeRole::master) {
-    return channel.call(StrictQueryRequest{request}, RoutedCall::kCopyTimeout);
-  }
-  return channel.call(request, RoutedCall::kCopyTimeout);
-}
 
 Task<Result<QueryResponse>> QuerySender::send_query(QueryRequest request, Destination destination,
                                                     Subscription* subscription) {

@@ -15,10 +15,6 @@ struct ReplacementList {
 
 class Subscription;
 
-// Sends one copy of `request`.
-Task<Result<QueryResponse>> request_answer(RpcChannel& channel, const QueryRequest& request,
-                                           bool needs_barrier);
-
 // Sends queries within the windows that congested nodes allow.
 class QuerySender {
  public:
