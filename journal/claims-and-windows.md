@@ -41,7 +41,7 @@ cached, and so do its existing files. Only absent names, listings and the direct
 
 While no node is registered, apply skips all this. So a cluster pays for claims only while a mount uses windows.
 
-Taking, sharing or widening a claim gives it a new txid. So does the release of an inode's claim to the claim of its block. A session that claims again within a second claims the block, and then twice
+Taking, sharing or widening a claim gives it a new txid. So does the release of an inode's claim to the claim of its block. A session that claims again within a second, near one of its claims, claims the block, and then twice
 as many unclaimed neighbors each time, so that `rm -rf` waits a few times. A second writer shares the claim, or takes it if that has been idle for 1 s.
 
 A claim is released after a minute without use, or after 1 s if it has made a call of another mount wait. Two rules keep wide claims from hurting readers:
@@ -79,7 +79,11 @@ It was overloaded: `studio` completed 36,000 of 50,000 ops/s, with an unprofiled
 | 69,000 updates for 10,600 deletions | Each change of a watched inode ended the poll | Only an awaited claim ends a strict mount's poll |
 | 1,100 to 1,700 waits for claims, about one for each new directory | From reading: any watch made a node ask for the release, also that of a prefetch in a shared parent | Only a call that had to wait does, and nothing is prefetched in a claimed directory |
 
-These changes were made together, so their separate gains are unknown.
+These changes were made together, so their separate gains are unknown. With them `studio` completed 49,900 ops/s without an error. The p99 of reads and mutations was 279 and 199 ms, in a run with
+one takeover, against 68 and 84 ms with leases on the same machines. That is one run of each.
+
+Two more faults were found afterwards. Escalation did not consider where the changes were, so 400 scattered changes wrote over 1,200 claims. And a claim that began and was shared in one transaction
+was never reported to its creator, which kept answering from its own version. The second writer now takes such a claim only in a later transaction.
 
 ## The model
 

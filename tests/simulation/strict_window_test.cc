@@ -178,6 +178,30 @@ TEST_P(StrictWindowTest, AnotherWriterWaitsUntilTheOwnerHasLearnedOfItsLoss) {
   EXPECT_TRUE(look_up(own, "foreign"));
 }
 
+// The writer's attempts arrive so often that one shares the transaction of the creation.
+TEST_P(StrictWindowTest, ACreatorLearnsOfAChangeThatRacesWithItsCreation) {
+  const auto change_mode = [&](Location location) -> Task<Status> {
+    while (!co_await writer->mutate({}, operation::SetAttributes{location, 0600})) {
+    }
+    co_return {};
+  };
+  const auto create_own_file = [&](Location location, InodeId& inode) -> Task<Status> {
+    co_await reader_machine.sleep_for(simulation.get_random().draw_duration(2ms, 5ms));
+    const operation::Create create{std::move(location), S_IFREG | 0644};
+    inode = QFS_CO_TRY(co_await reader->mutate({}, create)).attributes->inode;
+    co_return {};
+  };
+  for (int index = 0; index < 50; ++index) {
+    const Location location{directory, std::to_string(index)};
+    InodeId inode{};
+    std::vector<Task<Status>> calls;
+    calls.push_back(create_own_file(location, inode));
+    while (calls.size() < 9) calls.push_back(change_mode(location));
+    ASSERT_TRUE(run_task(run_concurrently(std::move(calls))));
+    ASSERT_EQ(get_attributes(inode).mode, S_IFREG | 0600);
+  }
+}
+
 TEST_P(StrictWindowTest, AnOwnChangeInFlightHidesWhatItMayChange) {
   const InodeId own = mutate_own(operation::Create{{directory, "own"}, S_IFDIR | 0755}).inode;
   const InodeId removed = mutate_own(operation::Create{{own, "removed"}, S_IFREG | 0644}).inode;

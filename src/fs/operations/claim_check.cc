@@ -11,6 +11,7 @@ constexpr Duration kUseTimeResolution = 500ms;
 // A session that claims again within this time claims blocks, twice as many each time.
 constexpr Duration kEscalationInterval = 1s;
 constexpr uint64_t kMaxClaimedBlockCount = 64;
+constexpr uint64_t kMaxNeighborCount = 256;  // Of the claims that one search examines.
 constexpr uint64_t kMaxWindowNodeCount = 1024;
 constexpr size_t kMaxReportedChangeCount = 4;  // As many as a rename has.
 static_assert(kClaimBlockSize == kReservedInodeCount, "reservations are aligned to blocks");
@@ -100,17 +101,40 @@ OwnedChange describe_change(Transaction& transaction, const ChangedInode& change
   return owned;
 }
 
-// Returns the number of blocks that the session's next claim may cover.
-uint64_t escalate_claims(Transaction& transaction, SessionId author) {
+bool has_claim_near(Transaction& transaction, SessionId author, InodeId inode, uint64_t distance) {
+  const uint64_t begin = to_underlying(inode) - std::min(to_underlying(inode), distance);
+  const Key prefix(KeySpace::claim);
+  bool is_found = false;
+  uint64_t examined_count = 0;
+  transaction.scan_prefix(prefix, Key(prefix, begin), [&](KeyParser key, std::string_view value) {
+    if (key.read_integer() > to_underlying(inode) + distance) return false;
+    is_found = transaction.decode_value<Claim>(value).value_or(Claim()).owner == author;
+    return !is_found && ++examined_count < kMaxNeighborCount;
+  });
+  return is_found;
+}
+
+// Returns the number of blocks that the session's next claim may cover. Scattered changes would not
+// use their neighbors, so it rises only while each is near an earlier claim.
+uint64_t escalate_claims(Transaction& transaction, SessionId author,
+                         const ChangedInodeList& changes) {
   std::optional<Session> session = transaction.find_session(author);
   if (!session) return 0;
-  const bool is_repeated = transaction.get_time() < session->claim_time + kEscalationInterval;
-  session->claimed_block_count =
-      is_repeated ? std::clamp<uint64_t>(2 * session->claimed_block_count, 1, kMaxClaimedBlockCount)
-                  : 0;
+  auto& block_count = session->claimed_block_count;
+  const auto is_near = [&](const ChangedInode& change) {
+    return !change.is_new &&
+           has_claim_near(transaction, author, change.inode, (block_count + 2) * kClaimBlockSize);
+  };
+  if (transaction.get_time() >= session->claim_time + kEscalationInterval) {
+    block_count = 0;
+  } else if (std::ranges::any_of(changes, is_near)) {
+    block_count = std::clamp<uint64_t>(2 * block_count, 1, kMaxClaimedBlockCount);
+  } else {
+    block_count /= 4;
+  }
   session->claim_time = transaction.get_time();
   transaction.put_session(author, *session);
-  return session->claimed_block_count;
+  return block_count;
 }
 
 // A walk may proceed in either direction, so the blocks lie on both sides of the change.
@@ -149,15 +173,25 @@ bool narrow_claim(Transaction& transaction, const ChangedInodeList& changes,
   return true;
 }
 
+// The nodes see only the end of each transaction. So they could not tell the creator of an inode
+// that it has lost a claim which began in the same one.
+bool may_be_unreported(Transaction& transaction, const FoundClaim& found) {
+  if (found.claim.txid != 0) return false;
+  const Key key = found.target.to_key();
+  const auto record = transaction.get_source().find_record(key);
+  return record && record->txid == transaction.get_txid();
+}
+
 // Two writers of one inode share its claim, so that they do not wait at each turn.
 void take_claim(Transaction& transaction, SessionId author, const ChangedInode& change,
                 uint64_t& block_count) {
   std::optional<FoundClaim> found = find_claim(transaction, change.inode);
-  // A directory whose entries change leaves its block to the claim that those need.
+  if (found && found->claim.owner != author && may_be_unreported(transaction, *found)) return;
   const bool is_abandoned = found && found->claim.owner != author &&
                             is_idle_for(found->claim, transaction.get_time(), kMinClaimIdleTime);
   if (is_abandoned)
     put_claim(transaction, found->target, author, change.scope, transaction.get_txid());
+  // A directory whose entries change leaves its block to the claim that those need.
   if ((!found || is_abandoned) && !changes_entries(change)) {
     claim_free_blocks(transaction, author, change, block_count);
     block_count = std::min<uint64_t>(block_count, 1);  // Bounds the writes of one command.
@@ -245,7 +279,7 @@ Status check_claims(Transaction& transaction, SessionId author, Txid ready_txid,
   transaction.roll_back();
   transaction.get_volume().time = now;
   if (!is_claimed) {
-    uint64_t block_count = escalate_claims(transaction, author);
+    uint64_t block_count = escalate_claims(transaction, author, changes);
     for (const ChangedInode& change : changes) {
       if (!change.is_new) take_claim(transaction, author, change, block_count);
     }
