@@ -206,7 +206,7 @@ void StableView::record_version(const Attributes& attributes, Txid txid) {
 // inodes are shown meanwhile.
 void StableView::record_entries(const FetchedInode& directory, Txid txid) {
   const InodeId inode = directory.attributes.inode;
-  if (!directory.entries || txid <= subscription_.get_txid() ||
+  if (!directory.entries || txid <= subscription_.get_last_valid_txid(inode) ||
       !is_claimed(inode, ClaimScope::none)) {
     return;
   }

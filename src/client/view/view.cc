@@ -412,7 +412,7 @@ bool View::cache_new_version(const InodeChange& change, Checksum previous_finger
     return false;
   }
   if (change.changed_entries && cached != nullptr &&
-      (own_txid != 0 || compute_fingerprint(cached->attributes) == previous_fingerprint)) {
+      compute_fingerprint(cached->attributes) == previous_fingerprint) {
     cache_.update_directory(Attributes(cached->attributes), *change.attributes,
                             *change.changed_entries);
   }
