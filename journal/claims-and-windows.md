@@ -125,5 +125,5 @@ The simulator catches each of three planted bugs in at least 6 of 16 seeds.
 - **Mounts that read from the masters keep their directory leases, so the client has two cache protocols.** A trial that deleted the leases was not kept. With masters as the only window nodes, the loss of one makes each first change
   wait a whole window: a call took 288 ms in a simulated test that allows 150, and up to 531 ms after a restart of all masters, where 300 are allowed. The comparison at full size did not justify the deletion either.
 - Each wait for a claim lasts until the slowest of all registered nodes has answered.
-- On a mount without a fence, the suspension of reads and the invalidation that would end it waited for each other in the simulator. The cause was inferred from the code, and such a mount now takes leases for its open files.
+- A mount without a fence takes leases for its open files. It would need windows of 620 ms, which each writer would wait for when their node fails.
 - Each holder of a contents lease still confirms each change by a commit.

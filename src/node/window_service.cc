@@ -117,7 +117,8 @@ WindowGrant WindowService::grant_window(Subscriber& subscriber, const WindowRequ
   const Duration length = std::min(needed_length, lengths_.compute_limit(*registration));
   if (*barrier_time_ + length <= now) return {};
 
-  const auto [entry, is_new] = holders_.try_emplace(&subscriber, Holder{&subscriber});
+  const auto [entry, is_new] =
+      holders_.try_emplace(&subscriber, Holder{&subscriber, window_count_});
   Holder& holder = entry->second;
   holder.is_strict = request.is_strict;
   if (is_new || holder.session != request.session) {
@@ -259,17 +260,19 @@ void WindowService::notify_former_owner(const ClaimTable::Change& change) {
   const bool is_claimed = table_->get_claim(change.target).scope != ClaimScope::none;
   const InodeId begin = fs::ClaimTarget::for_block(change.target.first_inode).first_inode;
   const InodeId end{to_underlying(begin) + fs::kClaimBlockSize};
+  absl::btree_map<uint64_t, Subscriber*> notified;
   for (auto& [subscriber, holder] : holders_) {
     if (holder.session == change.former_owner && change.former_owner != SessionId{}) {
       holder.losses[change.target] = table_->get_txid();
-      holder.subscriber->get_notifier().notify_all();
+      notified.emplace(holder.number, holder.subscriber);
     }
     for (auto loss = holder.losses.lower_bound({begin});
          is_claimed && loss != holder.losses.end() && loss->first.first_inode < end; ++loss) {
       holder.awaited_txids.insert(loss->second);
-      holder.subscriber->get_notifier().notify_all();
+      notified.emplace(holder.number, holder.subscriber);
     }
   }
+  for (const auto& [number, subscriber] : notified) subscriber->get_notifier().notify_all();
 }
 
 void WindowService::append_metrics(std::vector<Metric>& metrics) const {

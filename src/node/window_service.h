@@ -56,6 +56,8 @@ class WindowService {
  private:
   struct Holder {
     Subscriber* subscriber = nullptr;
+    uint64_t number =
+        0;  // Orders the holders, which their addresses would do differently in each run.
     MonotonicTime window_end;
     bool is_strict = false;
     SessionId session{};

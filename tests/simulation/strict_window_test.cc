@@ -1,4 +1,5 @@
 // Strict clients that answer from their windows and their own claims.
+#include "client/view/view.h"
 #include "simulation/client_fixture.h"
 
 namespace quorumfs {
@@ -121,6 +122,16 @@ TEST_P(StrictWindowTest, APausedReaderDelaysAWriterForOneWindow) {
   EXPECT_LT(expect_safe_append(), kMaxWriterDelay);
   EXPECT_FALSE(is_cached(file));
   simulation.run_for(70s);  // The claim is gone, and only the version tells of the change.
+  reader_machine.set_paused(false);
+  ASSERT_TRUE(simulation.run_until([&] { return cache->may_answer(); }, 10s));
+  EXPECT_EQ(cache->get_version(file).attributes.size, 4);
+}
+
+TEST_P(StrictWindowTest, AnOpenFileThatLeftTheCacheIsRestoredAfterAChange) {
+  const auto handle = open_file(file);
+  reader->get_view().get_cache().remove_watched_version(file);
+  reader_machine.set_paused(true);
+  expect_safe_append();
   reader_machine.set_paused(false);
   ASSERT_TRUE(simulation.run_until([&] { return cache->may_answer(); }, 10s));
   EXPECT_EQ(cache->get_version(file).attributes.size, 4);

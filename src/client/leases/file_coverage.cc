@@ -4,8 +4,8 @@
 
 namespace quorumfs::client {
 
-// A cache without a fence needs a longer margin. Once it has stopped answering, it can delay an
-// invalidation until the next deadline, which here would wait for that invalidation.
+// A cache without a fence needs a longer margin, and so would lengthen the windows of its node for
+// all writers. It takes leases instead.
 void FileCoverage::set_enabled(bool is_enabled) {
   is_enabled = is_enabled && get_margin() <= kWindowAllowance;
   if (stable_ != nullptr) stable_->remove_cache(*this);

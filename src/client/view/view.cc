@@ -386,7 +386,9 @@ void View::record_change(const InodeChange& change) {
   const bool is_open = file && file->attributes.inode == change.inode;
   if (!cache_new_version(change, previous_fingerprint, is_open)) {
     cache_.remove_watched_version(change.inode);
-    if (!is_open) subscription_->remove_watch(change.inode);
+    // FileCoverage learns from the watch that the version of an open file is outdated.
+    const bool keeps_watch = is_caching() ? is_open : readers_.find_file(change.inode) != nullptr;
+    if (!keeps_watch) subscription_->remove_watch(change.inode);
   }
   if (!is_open) return;
   file->attributes = change.attributes.value_or(Attributes{.inode = change.inode});
