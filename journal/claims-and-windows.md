@@ -1,7 +1,7 @@
 # Claims and windows
 
-**Strict mounts that read through a read node use this, and so do writable lagging mounts for the lookups of their changes. A mount that reads from the masters still uses
-directory leases.** [What remains](#what-remains) says why.
+**Strict mounts use this if they name a read node, or have one to four of them. So do writable lagging mounts, for the lookups of their changes. The others still use
+directory leases.** [The comparison](#windows-against-leases-at-full-size) and [What remains](#what-remains) say why.
 
 ## Problem
 
@@ -79,11 +79,25 @@ It was overloaded: `studio` completed 36,000 of 50,000 ops/s, with an unprofiled
 | 69,000 updates for 10,600 deletions | Each change of a watched inode ended the poll | Only an awaited claim ends a strict mount's poll |
 | 1,100 to 1,700 waits for claims, about one for each new directory | From reading: any watch made a node ask for the release, also that of a prefetch in a shared parent | Only a call that had to wait does, and nothing is prefetched in a claimed directory |
 
-These changes were made together, so their separate gains are unknown. With them `studio` completed 49,900 ops/s without an error. The p99 of reads and mutations was 279 and 199 ms, in a run with
-one takeover, against 68 and 84 ms with leases on the same machines. That is one run of each.
+These changes were made together, so their separate gains are unknown.
 
 Two more faults were found afterwards. Escalation did not consider where the changes were, so 400 scattered changes wrote over 1,200 claims. And a claim that began and was shared in one transaction
 was never reported to its creator, which kept answering from its own version. The second writer now takes such a claim only in a later transaction.
+
+An open file whose version was not cached lost its watch with each change, and then waited for a new one forever. That was first blamed on mounts without a fence, where it showed as a hang.
+
+## Windows against leases at full size
+
+One binary with the first four changes, the same 1,800 mounts and 40 read nodes, and one or two runs of each. The histories were not verified.
+
+| `studio` at 50,000 ops/s | Windows | Leases |
+| --- | --- | --- |
+| p99 of reads; mutations, on the median machine | 236 to 279; 55 to 199 ms | 68; 84 ms |
+| With faults: completed ops/s | 33,700 | 43,600 |
+| With faults: slowest call on 90% of the machines | 22 to 29 s | 7 to 13 s |
+| Failed calls | `EIO` from `open`, five of them without a fault, and 87 `EPERM` | None |
+
+So a mount that names no node uses windows only with at most four read nodes. The limit between 2 and 40 nodes was not measured. An `open` that gets no window within a second now takes a lease.
 
 ## The model
 

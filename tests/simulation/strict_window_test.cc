@@ -326,5 +326,26 @@ TEST_P(StrictWindowTest, AClientWithARoundTripOf40MillisecondsStillCaches) {
 INSTANTIATE_TEST_SUITE_P(, StrictWindowTest, testing::Values("slave-1", "cache-1"),
                          [](const auto& info) { return info.param.substr(0, 5); });
 
+// The parameter is the number of read nodes.
+class DefaultClientTest : public ClientFixture, public testing::WithParamInterface<size_t> {
+ protected:
+  DefaultClientTest() : ClientFixture({.slave_count = 1, .cache_count = GetParam() - 1}) {}
+};
+
+TEST_P(DefaultClientTest, UsesWindowsOnlyWithAtMostFourReadNodes) {
+  const InodeId file = create_file({.path = "file"});
+  start_reader({.is_strict = true});
+  ASSERT_TRUE(run_task(reader->connect()));
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(run_task(reader->lookup({}, kRootInode, "file")));
+    simulation.run_for(10ms);
+  }
+  EXPECT_TRUE(reader->find_cached_attributes({}, {file}, F_OK, 0));
+  EXPECT_EQ(sum_metric("windows_total") > 0, GetParam() <= 4);
+  EXPECT_EQ(sum_metric("mutations_acquire_lease_total") > 0, GetParam() > 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(, DefaultClientTest, testing::Values(4, 5));
+
 }  // namespace
 }  // namespace quorumfs

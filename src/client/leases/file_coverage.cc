@@ -3,6 +3,12 @@
 #include "client/routing/wait_timer.h"
 
 namespace quorumfs::client {
+namespace {
+
+// Files take leases once they have been without a window for this long.
+constexpr Duration kMaxWindowWait = 1s;
+
+}  // namespace
 
 // A cache without a fence needs a longer margin, and so would lengthen the windows of its node for
 // all writers. It takes leases instead.
@@ -19,8 +25,8 @@ bool FileCoverage::may_cover(InodeId file) const {
          !unstable_files_.contains(file) && (!reader || !reader->is_exposed() || is_covered(file));
 }
 
-// A slow node makes the open wait, since a lease would add to the masters' load. The end of an old
-// window would raise the fence at once, so the open prefers the next.
+// A slow node first makes the open wait, since a lease would add to the masters' load. The end of
+// an old window would raise the fence at once, so the open prefers the next.
 Task<Result<bool>> FileCoverage::expose_file(ReaderTable::File& file, FileVersion version) {
   const InodeId inode = file.get_inode();
   Runtime& runtime = router_.get_runtime();
@@ -38,9 +44,7 @@ Task<Result<bool>> FileCoverage::expose_file(ReaderTable::File& file, FileVersio
         runtime.get_time() + margin < stable_->get_window_end()) {
       break;
     }
-    if (timer.update_elapsed() >= router_.get_timeout()) {
-      co_return make_error(ErrorCode::no_quorum, "no node granted a window: inode={}", inode);
-    }
+    if (timer.update_elapsed() >= kMaxWindowWait) co_return false;
     co_await timer.wait_until(stable_->get_update_notifier());
   }
   if (!file.is_exposed()) file.attributes = version.attributes;
@@ -82,6 +86,9 @@ void FileCoverage::set_window_end(MonotonicTime time) {
     if (protection == StableView::Protection::pending) doubtful_files_.insert(file);
   }
   update_deadline();
+  if (router_.get_runtime().get_time() >= deadline_ + kMaxWindowWait) {
+    for (const auto& [inode, version] : versions_) unstable_files_.insert(inode);
+  }
   on_change_();
 }
 
@@ -90,7 +97,8 @@ void FileCoverage::update_deadline() {
   if (stable_ == nullptr) return;
   stable_->set_window_user(!versions_.empty());
   if (!is_settled()) return;
-  deadline_ = stable_->get_window_end();
+  // Between two subscriptions there is no window, and all files are about to be in doubt.
+  if (stable_->get_window_end() != MonotonicTime()) deadline_ = stable_->get_window_end();
   settled_.notify_all();
 }
 

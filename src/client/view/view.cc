@@ -9,9 +9,9 @@
 namespace quorumfs::client {
 namespace {
 
-// Whether a strict client that selects its own read node uses windows, or else directory leases.
-// One that names a read node always uses windows. See journal/claims-and-windows.md.
-constexpr bool kDefaultClientsUseWindows = true;
+// A writer waits for the slowest node that grants windows. So a strict client that names no node
+// uses directory leases if it has more read nodes than this. See journal/claims-and-windows.md.
+constexpr size_t kMaxWindowReadNodeCount = 4;
 constexpr Duration kMaxWatchWait = 25ms;
 // An inode that is neither open nor used is watched for this many more updates with its changes, so
 // an idle client soon gets none. A directory's names take more queries to restore.
@@ -29,8 +29,10 @@ View::View(Router& router, const ClientOptions& options, ReaderTable& readers)
       txid_(options.minimum_txid),
       required_txid_(options.minimum_txid),
       minimum_txid_(options.minimum_txid) {
-  const bool uses_windows =
-      router.has_read_nodes() && (kDefaultClientsUseWindows || !options.preferred_node.empty());
+  const size_t read_node_count = std::ranges::count_if(
+      options.nodes, [](const NodeDescriptor& node) { return node.role != NodeRole::master; });
+  const bool uses_windows = router.has_read_nodes() && (!options.preferred_node.empty() ||
+                                                        read_node_count <= kMaxWindowReadNodeCount);
   if (!options.uses_leases || (!router.is_lagging() && !uses_windows)) return;
   stable_.emplace(router, cache_, subscription_.emplace(router, readers, txid_));
 }
