@@ -103,8 +103,10 @@ Task<Result<SubscriptionUpdate>> SubscriptionService::handle_request(
   if (windows_) {
     for (const Watch& watch : request.added) windows_->add_watch(subscriber, watch.inode);
     if (grants_window) {
+      // The client adds the two, so a pause between their clock reads must shorten the window.
+      const Duration wait_time = runtime_.get_time() - start_time;
       update.window = windows_->grant_window(subscriber, *request.window);
-      update.window->wait_time = runtime_.get_time() - start_time;
+      update.window->wait_time = wait_time;
     }
     update.report = windows_->make_report(subscriber);
   }
