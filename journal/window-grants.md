@@ -50,6 +50,18 @@ If the daemon and the supervisor both stop after the daemon has chosen a grantin
 The daemon polls the supervisor's timerfd with Linux AIO, and stores the timeout in the slot of the AIO ring that the completion will use. `writev` gathers `attr_valid_nsec` from there. The timer's interrupt
 writes the completion, and so a zero, although no process runs. With an ordinary variable instead, `test_reply_that_a_paused_daemon_has_chosen_gets_no_timeout` gets the old mode.
 
+## A starved caller that has left its call
+
+The only proof for a thread that computed after a granted lookup was 20 ms of CPU time, counted from the revocation. Until then the directory's gate blocked every other process.
+The figures are the longest `stat` beside such a thread and four busy processes on its core, with unprofiled builds on a loaded machine.
+
+| Option | Result |
+| --- | --- |
+| CPU time alone | 4.0 to 5.9 s at nice 19, and 20 to 27 s with `SCHED_IDLE` |
+| Count it from the reply | Not built. A thread that is starved from then on still needs seconds |
+| No entries for callers with a low priority | Not built. It misses a later `renice` and cgroup weights, and slows such jobs |
+| A kernel stack that shows only the return to user mode | Chosen: 0.04 s, and 0.04 to 0.07 s. It needs `CAP_SYS_ADMIN` |
+
 ## Planted bugs
 
 | Bug | Failing seeds of 24 | Directed test that fails |

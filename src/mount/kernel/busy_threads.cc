@@ -2,11 +2,15 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
+#include <span>
+#include <string>
 
 #include "mount/kernel/calling_thread.h"
 #include "mount/kernel/proc_files.h"
@@ -21,6 +25,18 @@ constexpr std::string_view kKernelEntryPrefixes[] = {"asm_", "entry_", "el0t_", 
 // Each path walk has several functions with one of these in their names.
 constexpr std::string_view kPathFunctionParts[] = {"path_",     "lookup", "walk",
                                                    "filename_", "_open",  "fuse"};
+// Of the functions between the kernel's entry and the scheduler on a return to user mode.
+constexpr std::string_view kReturnFunctionPrefixes[] = {"asm_",
+                                                        "entry_",
+                                                        "sysvec_",
+                                                        "common_interrupt",
+                                                        "irqentry_exit",
+                                                        "do_syscall_64",
+                                                        "syscall_exit_to_user_mode",
+                                                        "exit_to_user_mode",
+                                                        "el0",
+                                                        "__el0_",
+                                                        "do_notify_resume"};
 
 bool has_exited(pid_t thread_id) { return sched_getscheduler(thread_id) < 0 && errno == ESRCH; }
 
@@ -46,21 +62,28 @@ std::vector<pid_t> list_threads(pid_t process_id) {
   return {seen_ids.begin(), seen_ids.end()};
 }
 
-// The stack is empty without CAP_SYS_ADMIN, and incomplete while the thread is on a processor.
-bool may_be_in_path_walk(pid_t thread_id) {
+bool has_any_prefix(std::string_view function, std::span<const std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](auto prefix) { return function.starts_with(prefix); });
+}
+
+// Returns the functions of the thread's kernel stack, innermost first. The result is empty without
+// CAP_SYS_ADMIN, or if the stack is incomplete, as while the thread is on a processor.
+std::vector<std::string> read_complete_stack(pid_t thread_id) {
   const Buffer stack = read_proc_file(open_proc_file(thread_id, "stack"));
-  const std::string_view text = stack.view();
-  const size_t last_index = text.rfind("] ");
-  if (last_index == std::string_view::npos) return true;
-  const std::string_view outermost_function = text.substr(last_index + 2);
-  const auto is_outermost = [&](std::string_view prefix) {
-    return outermost_function.starts_with(prefix);
-  };
-  const auto is_in_stack = [&](std::string_view part) {
-    return text.find(part) != std::string_view::npos;
-  };
-  return std::ranges::none_of(kKernelEntryPrefixes, is_outermost) ||
-         std::ranges::any_of(kPathFunctionParts, is_in_stack);
+  std::vector<std::string> functions =
+      absl::StrSplit(std::string(stack.view()), '\n', absl::SkipEmpty());
+  for (std::string& line : functions) line.erase(0, line.find(' ') + 1);  // "[<0>] name+0x1/0x2"
+  if (functions.empty() || !has_any_prefix(functions.back(), kKernelEntryPrefixes)) return {};
+  return functions;
+}
+
+bool may_be_in_path_walk(pid_t thread_id) {
+  const std::vector<std::string> functions = read_complete_stack(thread_id);
+  return functions.empty() || std::ranges::any_of(functions, [](std::string_view function) {
+           return std::ranges::any_of(kPathFunctionParts, [&](std::string_view part) {
+             return function.find(part) != std::string_view::npos;
+           });
+         });
 }
 
 }  // namespace
@@ -68,6 +91,17 @@ bool may_be_in_path_walk(pid_t thread_id) {
 std::vector<pid_t> select_path_walkers(std::vector<pid_t> thread_ids) {
   std::erase_if(thread_ids, std::not_fn(may_be_in_path_walk));
   return thread_ids;
+}
+
+// If the thread resumes during a read, the stack can end early at an interrupt of kernel code. A
+// second read excludes that.
+bool is_preempted_in_user_mode(pid_t thread_id) {
+  const std::vector<std::string> functions = read_complete_stack(thread_id);
+  const auto is_return_function = [](std::string_view function) {
+    return has_any_prefix(function, kReturnFunctionPrefixes);
+  };
+  return !functions.empty() && std::ranges::all_of(functions, is_return_function) &&
+         functions == read_complete_stack(thread_id);
 }
 
 // Whatever hides a process also hides the kernel's own threads.

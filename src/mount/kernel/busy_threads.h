@@ -15,6 +15,10 @@ std::vector<pid_t> read_busy_threads();
 // one of them is in execve.
 std::vector<pid_t> select_path_walkers(std::vector<pid_t> thread_ids);
 
+// Returns true if the thread's kernel stack proves that it was preempted outside any system call.
+// Only CAP_SYS_ADMIN can tell.
+bool is_preempted_in_user_mode(pid_t thread_id);
+
 // Returns false if no thread of the process with `pidfd` sleeps uninterruptibly, and /proc shows
 // all.
 bool may_have_blocked_thread(int pidfd);

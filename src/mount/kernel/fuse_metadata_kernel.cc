@@ -111,7 +111,14 @@ Task<std::vector<pid_t>> FuseMetadataKernel::list_path_walkers(std::vector<pid_t
 
 std::optional<ThreadState> FuseMetadataKernel::read_caller_state(pid_t thread_id) {
   if (!can_observe_callers_ || thread_id == kAnonymousThreadId) return std::nullopt;
-  return read_thread_state(thread_id);
+  std::optional<ThreadState> state = read_thread_state(thread_id);
+  // Like an idle thread, it has applied all its replies. With a low priority, it would need seconds
+  // to prove that by its CPU time.
+  if (state && state->activity == ThreadActivity::runnable &&
+      is_preempted_in_user_mode(thread_id)) {
+    state->activity = ThreadActivity::idle;
+  }
+  return state;
 }
 
 Task<DirectoryCall> FuseMetadataKernel::classify_directory_call(pid_t thread_id) {
