@@ -10,6 +10,8 @@ A quota counted only the sizes of named files. So 64 empty files with 32 KiB of 
 | | Check each orphan against the remaining room | No new record, but any number of them passes |
 | | A second counter, and twice the limit for the sum | Chosen. An orphan counts once it grows, or when its reclamation finds it open |
 
+The first version added the charge to the size in the totals. The restore of an old backup then failed, since it compares those with the sender's. They now have a field for it.
+
 An orphan stores its quota's directory, since its own can be removed or moved. Only the nearest limit of size counts it. None of this was timed: a volume without quotas does no more reads or writes.
 
 `statfs` walks the ancestors on the node, and only while the volume has a quota.

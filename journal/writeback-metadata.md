@@ -27,7 +27,8 @@ round trip does not limit the rate. Adjacent writes are joined up to 1 MiB. Thos
 **Inode numbers and times come from the client**, since `stat` must not change at the commit: numbers from ranges of 2,048 that the masters reserve, times from its estimate of the cluster's clock.
 
 **The backlog is bounded by its drain time.** Its limit grows while batches commit within 250 ms, up to an eighth of `memory_limit`. No change is accepted while the oldest is 1 s old, or
-after the lease's term. The stream uses at most half of the room that the last batch reported for quotas and the volume, so its own changes never exceed a limit unnoticed.
+after the lease's term. The stream uses at most half of the room that the last batch reported for quotas and the volume, so its own changes never exceed a limit unnoticed. That was wrong at first: a tester filled the quota from a second
+subtree of the same mount. Each own change, in the stream or not, now reduces the room of all subtrees.
 
 ## Decisions
 

@@ -10,7 +10,9 @@ operation::SetXattr make_update(std::string path, size_t size, std::string name 
 }
 
 uint64_t count_bytes(TestVolume& volume, std::string path) {
-  return volume.answer_query(query::GetDirectoryTotals{locate_path(std::move(path))})->byte_count;
+  const QuotaRoom room =
+      volume.answer_query(query::GetSpaceUsage{locate_path(std::move(path))})->bytes;
+  return room.limit - room.remainder;
 }
 
 // The fixture also compares the totals and quotas with the inodes.
@@ -25,6 +27,8 @@ TEST_F(XattrQuotaTest, LargeXattrsCountWhereverTheirFilesMove) {
     EXPECT_OUTCOME(success, run_mutation(make_update(path, 12'000)));
   const uint64_t charge = 12'000 + kRecordOverhead - 4 * kKiB;
   EXPECT_EQ(count_bytes(*this, "limited"), 2 * charge);
+  // A restore compares the totals, and its source may have uncharged xattrs.
+  EXPECT_EQ(answer_query(query::GetDirectoryTotals{})->byte_count, 0U);
   for (const char* path : {"limited/file", "limited/directory"})
     EXPECT_OUTCOME(quota_exceeded, run_mutation(make_update(path, 9000, "user.more")));
 
@@ -35,12 +39,13 @@ TEST_F(XattrQuotaTest, LargeXattrsCountWhereverTheirFilesMove) {
   EXPECT_OUTCOME(success, run_mutation(operation::RemoveDirectory{locate_path("other/directory")}));
   EXPECT_OUTCOME(success,
                  run_mutation(operation::RemoveXattr{locate_path("limited/file"), "user.data"}));
-  EXPECT_EQ(count_bytes(*this, ""), 0U);
+  for (const char* path : {"limited", "other"}) EXPECT_EQ(count_bytes(*this, path), 0U);
 }
 
 TEST(XattrQuotaUpgradeTest, EarlierSemanticsCountNoXattrs) {
   TestVolume volume(0.05, 3);
   volume.create_file("file");
+  EXPECT_OUTCOME(success, volume.run_mutation(operation::SetQuota{{}, 100}));
   EXPECT_OUTCOME(success, volume.run_mutation(make_update("file", 12'000)));
   EXPECT_EQ(count_bytes(volume, ""), 0U);
 }

@@ -321,6 +321,27 @@ def test_quota_fails_the_call_that_exceeds_it(cluster: Cluster, limit: tuple[str
     assert check_prefix(cluster.mount_node().path / "limited" / "tree") == writer.file_count
 
 
+@pytest.mark.parametrize("filled_name", ["other", "."], ids=["leased", "not_leased"])
+def test_own_changes_elsewhere_use_up_the_quota(cluster: Cluster, filled_name: str) -> None:
+    cluster.run_client_command("mkdir", "/limited")
+    cluster.run_client_command("quota", "set", "/limited", "--size", 1_000_000)
+    mount = cluster.mount_node(None, OPTION)
+    limited = mount.path / "limited"
+    for name in ("other", "tree"):
+        (limited / name).mkdir()
+    (limited / "tree/first").touch()
+    run_command("sync", limited)
+    for index in range(48):
+        (limited / filled_name / str(index)).write_bytes(os.urandom(20_000))
+    run_command("sync", limited)
+    for index in range(2):
+        (limited / "tree" / str(index)).write_bytes(os.urandom(20_000))
+    with expect_errno(errno.EDQUOT):
+        (limited / "tree/excess").write_bytes(os.urandom(20_000))
+    run_command("sync", limited)
+    assert not has_lost_changes(mount)
+
+
 def test_full_volume_fails_the_call_that_exceeds_it(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster(masters=3, slaves=0, caches=0, capacity="16MiB")
     mount = cluster.mount_node(None, OPTION)

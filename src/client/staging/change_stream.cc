@@ -123,6 +123,13 @@ bool ChangeStream::has_room(InodeId root, const SpaceCost& cost) const {
          fits(cost.file_count, backlog_cost_.file_count, room.file_count);
 }
 
+void ChangeStream::reduce_rooms(const SpaceCost& cost) {
+  for (auto& [root, room] : rooms_) {
+    room.byte_count -= std::min(room.byte_count, cost.byte_count);
+    room.file_count -= std::min(room.file_count, cost.file_count);
+  }
+}
+
 uint64_t ChangeStream::append_change(const Caller& caller, Change change) {
   has_unsaved_changes_ = true;
   if (change.step.new_inode != InodeId{} &&
@@ -274,6 +281,7 @@ Status ChangeStream::record_commit(const operation::Batch& batch, const Mutation
     committed_size += get_backlog_size(change.step, change.data_size);
     backlog_cost_.byte_count -= change.cost.byte_count;
     backlog_cost_.file_count -= change.cost.file_count;
+    reduce_rooms(change.cost);
     if (result.needs_confirmations) {
       unconfirmed_leases_.insert(change.recalled_leases.begin(), change.recalled_leases.end());
     }

@@ -54,6 +54,9 @@ class ChangeStream {
   // True if a change that costs so much leaves a margin below the limits of `root`.
   bool has_room(InodeId root, const SpaceCost& cost) const;
 
+  // Accounts for a change that the masters have committed. Any root may share a quota with it.
+  void reduce_rooms(const SpaceCost& cost);
+
   // Returns its number. A Write that continues the last one joins it.
   uint64_t append_change(const Caller& caller, Change change);
 
@@ -81,7 +84,8 @@ class ChangeStream {
     std::optional<StagedData> staged_data;  // Of a large Write, once that is prepared.
   };
 
-  // What the volume and the quotas of a root can take, as of its last batch.
+  // What the volume and the quotas of a root can take, as of its last batch and less the later
+  // changes.
   using Room = SpaceCost;
 
   bool join_write(const Change& change);

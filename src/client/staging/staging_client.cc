@@ -87,6 +87,21 @@ Result<T> refuse_on_timeout(Result<T> result) {
   return make_error(ErrorCode::no_quorum, "the change was not sent: {}", result.error());
 }
 
+// Returns an upper bound of what a change outside the stream has taken from any quota. A moved
+// directory can take everything.
+SpaceCost estimate_cost(const Operation& change, const MutationResult& result) {
+  constexpr uint64_t kMaxMetadataSize = 64 * kKiB;
+  if (is_removal(change)) return {};
+  const bool is_rename = std::holds_alternative<operation::Rename>(change);
+  if (!result.attributes || (is_rename && S_ISDIR(result.attributes->mode))) {
+    return {.byte_count = UINT64_MAX, .file_count = UINT64_MAX};
+  }
+  const bool adds_name =
+      is_rename || result.was_created || std::holds_alternative<operation::Link>(change);
+  return {.byte_count = result.attributes->size + kMaxMetadataSize,
+          .file_count = adds_name ? 1U : 0U};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<StagingClient>> StagingClient::create(
@@ -262,6 +277,7 @@ Task<Status> StagingClient::prepare_sending(const Operation& change) {
 
 void StagingClient::record_sent_change(const Operation& change,
                                        const Result<MutationResult>& result) {
+  if (result) stream_.reduce_rooms(estimate_cost(change, *result));
   if (!result || !result->attributes) return;
   const Attributes& file = *result->attributes;
   stream_.record_time(file.change_time);

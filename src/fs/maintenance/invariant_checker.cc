@@ -290,6 +290,7 @@ class SliceChecker {
     const InodeId id = tally.inode.id;
     const Totals totals = read_exact_totals(id);
     compare_count("entry_count", tally.inode.directory->entry_count, tally.entry_count, id);
+    compare_count("xattr_byte_count", totals.xattr_byte_count, tally.totals.xattr_byte_count, id);
     compare_count("byte_count", totals.byte_count, tally.totals.byte_count, id);
     compare_count("file_count", totals.file_count, tally.totals.file_count, id);
     compare_count("directory_count", totals.directory_count, tally.totals.directory_count, id);
@@ -297,7 +298,9 @@ class SliceChecker {
 
     ++state_.counted.quota_count;
     const Quota quota = read_quota(reader_, id);
-    compare_count("quota byte_count", quota.usage.byte_count, tally.totals.byte_count, id);
+    Totals usage{.byte_count = tally.totals.xattr_byte_count};
+    compare_count("quota byte_count", quota.usage.byte_count, (usage += tally.totals).byte_count,
+                  id);
     compare_count("quota file_count", quota.usage.file_count, tally.totals.file_count, id);
   }
 

@@ -261,8 +261,9 @@ Status update_inode(Transaction& transaction, const Inode& previous, Inode& inod
   } else {
     note_file_change(transaction, inode);
   }
-  Totals change{.byte_count = static_cast<int64_t>(inode.size - previous.size)};
-  return charge_directory(transaction, inode.get_parent(), change += {.byte_count = xattr_change});
+  return charge_directory(transaction, inode.get_parent(),
+                          {.byte_count = static_cast<int64_t>(inode.size - previous.size),
+                           .xattr_byte_count = xattr_change});
 }
 
 }  // namespace quorumfs::fs

@@ -19,6 +19,12 @@ Result<DirectoryList> list_quotas(Transaction& transaction, InodeId directory) {
   return QFS_TRY(read_ancestry(transaction, directory)).quotas;
 }
 
+// The usage of a quota counts xattrs in `byte_count`.
+Totals to_usage(Totals totals) {
+  const Totals xattrs{.byte_count = std::exchange(totals.xattr_byte_count, 0)};
+  return totals += xattrs;
+}
+
 bool exceeds_limit(__uint128_t old_usage, __uint128_t new_usage, __uint128_t limit) {
   return limit != 0 && new_usage > std::max(old_usage, limit);
 }
@@ -55,7 +61,7 @@ Status check_change(Transaction& transaction, const DirectoryList& directories,
   for (const InodeId limited : directories) {
     Quota quota = read_quota(transaction, limited);
     const Totals old_usage = quota.usage;
-    quota.usage += change;
+    quota.usage += to_usage(change);
     QFS_TRY(check_usage(quota, old_usage));
   }
   return {};
@@ -64,7 +70,7 @@ Status check_change(Transaction& transaction, const DirectoryList& directories,
 void add_usage(Transaction& transaction, const DirectoryList& directories, const Totals& change) {
   for (const InodeId directory : directories) {
     Quota quota = read_quota(transaction, directory);
-    quota.usage = to_stored_totals(transaction, quota.usage += change);
+    quota.usage = to_stored_totals(transaction, quota.usage += to_usage(change));
     transaction.put_value(make_key(directory, InodePart::quota), quota);
   }
 }
@@ -73,9 +79,10 @@ Result<Totals> compute_usage(Transaction& transaction, const Inode& inode) {
   if (!inode.is_directory()) return get_own_totals(inode);
   const Totals totals =
       QFS_TRY(compute_exact_totals(transaction, inode.id, transaction.get_totals_deltas()));
-  return to_stored_totals(transaction, {.byte_count = totals.byte_count,
-                                        .file_count = totals.file_count,
-                                        .byte_count_carry = totals.byte_count_carry});
+  return to_stored_totals(transaction, to_usage({.byte_count = totals.byte_count,
+                                                 .file_count = totals.file_count,
+                                                 .byte_count_carry = totals.byte_count_carry,
+                                                 .xattr_byte_count = totals.xattr_byte_count}));
 }
 
 }  // namespace
@@ -128,7 +135,8 @@ void release_orphan_charge(Transaction& transaction, Inode& orphan) {
 }
 
 Status charge_quotas(Transaction& transaction, InodeId directory, const Totals& change) {
-  const bool changes_usage = change.byte_count != 0 || change.file_count != 0;
+  const bool changes_usage =
+      change.byte_count != 0 || change.file_count != 0 || change.xattr_byte_count != 0;
   if (transaction.get_volume().quota_count == 0 || !changes_usage) return {};
   return enforce_quotas(transaction, {directory}, [&]() -> Status {
     add_usage(transaction, QFS_TRY(list_quotas(transaction, directory)), change);

@@ -144,7 +144,8 @@ void settle_in_written_inodes(Transaction& transaction, DeltaList& deltas) {
 Totals get_own_totals(const Inode& inode) {
   Totals totals{.byte_count = inode.is_regular() ? static_cast<int64_t>(inode.size) : 0};
   (inode.is_directory() ? totals.directory_count : totals.file_count) = 1;
-  return totals += {.byte_count = inode.charged_xattr_bytes};
+  totals.xattr_byte_count = inode.charged_xattr_bytes;
+  return totals;
 }
 
 Totals to_stored_totals(const Transaction& transaction, Totals totals) {

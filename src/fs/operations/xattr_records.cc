@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kMaxXattrBytes = kMiB;  // Of one inode, with kRecordOverhead for each xattr.
 
-// Totals and quotas count only what exceeds this, so ACLs and the attributes of Samba are free.
+// Quotas count only what exceeds this, so ACLs and the attributes of Samba are free.
 constexpr uint32_t kUnchargedXattrBytes = 4 * kKiB;
 
 // The xattrs that an earlier release has stored stay uncharged.

@@ -59,6 +59,7 @@ Totals& Totals::operator+=(const Totals& other) {
   set_byte_count(*this, get_byte_count() + other.get_byte_count());
   file_count = add_wrapping(file_count, other.file_count);
   directory_count = add_wrapping(directory_count, other.directory_count);
+  xattr_byte_count = add_wrapping(xattr_byte_count, other.xattr_byte_count);
   last_change_txid = std::max(last_change_txid, other.last_change_txid);
   return *this;
 }
@@ -66,6 +67,7 @@ Totals& Totals::operator+=(const Totals& other) {
 Totals Totals::operator-() const {
   Totals negated{0, negate_wrapping(file_count), negate_wrapping(directory_count),
                  last_change_txid};
+  negated.xattr_byte_count = negate_wrapping(xattr_byte_count);
   set_byte_count(negated, -get_byte_count());
   return negated;
 }

@@ -99,6 +99,7 @@ struct Totals {
   int64_t directory_count = 0;
   Txid last_change_txid = 0;
   int64_t byte_count_carry = 0;  // Counts multiples of 2^64, which sparse files can exceed.
+  int64_t xattr_byte_count = 0;  // The sum of Inode::charged_xattr_bytes.
 
   __int128_t get_byte_count() const { return (__int128_t{byte_count_carry} << 64) + byte_count; }
   Totals& operator+=(const Totals& other);
@@ -187,7 +188,7 @@ struct Inode {
   uint32_t move_count = 0;  // See Attributes for both.
   bool was_renamed = false;
   // From semantics version 4 on. See fs/operations/quotas.h for the last two.
-  uint32_t charged_xattr_bytes = 0;  // The part of `xattr_bytes` that totals and quotas count.
+  uint32_t charged_xattr_bytes = 0;  // The part of `xattr_bytes` that quotas count.
   InodeId orphan_quota{};
   uint64_t charged_orphan_bytes = 0;
 
