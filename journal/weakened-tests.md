@@ -43,3 +43,19 @@ judged it weaker. The old limit needs a view that can show an own change before 
 ## The seed of a refused file lease
 
 `RefusedFileLease` replays seed 206847. The strict clients of read nodes and the workload of windows have changed what that seed does, so it probably no longer reaches its bug. It needs a directed test.
+
+## Tests that windows, matching and the shared feed have changed
+
+A model that had written none of these changes read them, and judged them weaker or in need of another review.
+
+| Test | Change |
+| --- | --- |
+| `PausedNodeIsRemovedAndRegistersAgain` | It waits 500 ms before the pause |
+| `test_rename_whose_lookups_span_a_daemon_restart_has_an_effect` | It mounts a master, since a window answers the lookup that it must hold. No test has its case with windows |
+| `RandomFaults` | Eight of its 96 seeds run other simulations, and the rest have two more workloads |
+| `QueryDoesNotWaitForTheBacklogOfAnOutage` | Another workload |
+| `TwoWritersShareAClaim` | At most 3 waits instead of exactly 2 |
+| `DeletingATreeWaitsOnlyAFewTimes` | Claims may last 75 s instead of 4, since an unwatched one is now kept for a minute |
+| `MasterEgressDoesNotGrowWithCaches` | An upper bound instead of equality, and further checks |
+| `LeaseCheckTest` | Only handles that can write, since a window covers the others |
+| `WriteOverloadTest` | It avoids matching |

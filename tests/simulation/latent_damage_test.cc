@@ -133,6 +133,11 @@ TEST_P(LatentDamage, MasterAcknowledgesNothingWhileItCopiesItsTree) {
   ASSERT_EQ(nodes[1]->get_status().state, nodes[0]->get_status().state == NodeState::no_quorum
                                               ? NodeState::no_quorum
                                               : NodeState::catching_up);
+  const auto is_copying_tree = [&] {
+    return std::ranges::count(nodes[1]->get_status().metrics, "resync_progress_ratio",
+                              &Metric::name) > 0;
+  };
+  ASSERT_TRUE(is_copying_tree());
   bool is_committed = false;
   const auto write_file = [&]() -> Task<> {
     is_committed = (co_await create_file(20'000)).has_value();
@@ -141,6 +146,7 @@ TEST_P(LatentDamage, MasterAcknowledgesNothingWhileItCopiesItsTree) {
   writes.spawn(write_file());
   simulation.run_for(2s);
   EXPECT_FALSE(is_committed);
+  ASSERT_TRUE(is_copying_tree());
   nodes[1]->get_machine().get_network().set_receive_rate(0);
   simulation.run_task(writes.join_all());
   EXPECT_TRUE(is_committed);

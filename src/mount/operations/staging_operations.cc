@@ -6,10 +6,6 @@
 
 namespace quorumfs::mount {
 
-bool has_staged_writes(const MountState& mount, InodeId file) {
-  return mount.staging != nullptr && mount.staging->is_staged_file(file);
-}
-
 Status check_staged_changes(const MountState& mount) {
   return mount.staging != nullptr ? mount.staging->get_failure() : Status();
 }

@@ -9,10 +9,6 @@ namespace quorumfs::mount {
 // It exists while check_staged_changes fails, and has the cause.
 constexpr std::string_view kLostChangesXattrName = "quorumfs.lost_changes";
 
-// True if the writes of `file` must reach the client at once, to keep their order among its
-// changes.
-bool has_staged_writes(const MountState& mount, InodeId file);
-
 // Fails if a change that the mount has acknowledged was lost.
 Status check_staged_changes(const MountState& mount);
 
