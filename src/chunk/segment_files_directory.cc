@@ -34,8 +34,9 @@ std::optional<SegmentId> parse_file_name(std::string_view name, SegmentLayout la
   const auto is_digit = [](char digit) {
     return (digit >= '0' && digit <= '9') || (digit >= 'a' && digit <= 'f');
   };
-  if (!std::ranges::all_of(name.substr(0, kIdDigitCount), is_digit)) return std::nullopt;
-  std::from_chars(name.data(), name.data() + kIdDigitCount, id, 16);
+  const std::string_view digits = name.substr(0, kIdDigitCount);
+  if (!std::ranges::all_of(digits, is_digit)) return std::nullopt;
+  std::from_chars(digits.data(), digits.data() + digits.size(), id, 16);
   return SegmentId{id};
 }
 
