@@ -22,3 +22,17 @@ No median is more than 1.12 times that of 0.3.0. None of these jobs has gained m
 `cp` out of a read-only lagging mount now takes 4,097 READs instead of 513, and half as much CPU time again in the daemon, presumably because of its smaller `st_blksize`.
 
 Not measured: scattered edits of a large cold tree, two hosts in one directory, a cluster without read nodes, a round trip of 40 ms, and the headline through 14 mounts.
+
+## With windows and the kernel's caches
+
+The same command at `9643b0ec`, three times. `b312074` could not run beside it, since the benchmark now uses `mount --strict`. So compare only with the table above, from another machine of the same kind.
+
+| Job | At a master, with leases | Strict at a slave, with windows | Writable lagging |
+| --- | --- | --- | --- |
+| `cp -r` out, first | 1.77, 1.97, 1.85 | 0.79, 0.73, 0.78 | 0.85, 0.80, 0.81 |
+| `find` | 0.26, 0.27, 0.28 | **1.28, 1.19, 1.17** | 0.21, 0.21, 0.22 |
+| 512 MiB out, first | 1.90, 0.56, 0.54 | 0.67, 0.64, 0.62 | 0.76, 0.65, 0.76 |
+| `cp -r` in; `cp -a` in | 4.05, 4.13, 3.89; 7.00, 7.05, 7.56 | | |
+| `rm -rf`; 512 MiB in | 1.85, 1.81, 1.84; 3.76, 3.72, 3.86 | | |
+
+`cp -r` out is 2.3 times as fast with windows. `find` is over four times as slow, for a reason that is not known yet. It follows the publish, so the writer's claims are one suspect.
